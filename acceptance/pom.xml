@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochstore</groupId>
+    <artifactId>epochstore-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>epochstore-acceptance</artifactId>
+  <description>Tests on clusters of real processes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,184 @@
+package io.epochstore.core.codec;
+
+import io.epochstore.core.Digest;
+import io.netty.buffer.ByteBuf;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Derives a {@link Codec} from a type's declaration, so that each format is written down once.
+ *
+ * <p>A record is its components in order; a {@code @Nullable} component starts with a presence byte. A sealed interface
+ * is a {@link Tag} and the record. Integers and enum ordinals are unsigned LEB128. Strings, byte arrays, lists and
+ * sorted maps start with their length. Reordering components or enum constants therefore changes the format.
+ */
+public final class Codecs {
+    private static final Codec<Long> LONG = create(Codecs::writeVarLong, Codecs::readVarLong);
+    private static final Codec<Integer> INT = create(
+            (output, value) -> writeVarLong(output, Integer.toUnsignedLong(value)), input -> (int) readVarLong(input));
+    private static final Codec<Boolean> BOOLEAN = create(ByteBuf::writeBoolean, ByteBuf::readBoolean);
+    private static final Codec<byte[]> BYTES = create(Codecs::writeBytes, Codecs::readBytes);
+    private static final Map<Type, Codec<?>> SCALARS = Map.of(
+            long.class, LONG,
+            Long.class, LONG,
+            int.class, INT,
+            Integer.class, INT,
+            boolean.class, BOOLEAN,
+            double.class, create(ByteBuf::writeDouble, ByteBuf::readDouble),
+            byte[].class, BYTES,
+            String.class,
+                    Codecs.<String>create(
+                            (output, text) -> writeBytes(output, text.getBytes(StandardCharsets.UTF_8)),
+                            input -> new String(readBytes(input), StandardCharsets.UTF_8)),
+            UUID.class,
+                    Codecs.<UUID>create(
+                            (output, id) -> output.writeLong(id.getMostSignificantBits())
+                                    .writeLong(id.getLeastSignificantBits()),
+                            input -> new UUID(input.readLong(), input.readLong())),
+            Digest.class,
+                    Codecs.<Digest>create(
+                            (output, digest) -> output.writeLong(digest.word0())
+                                    .writeLong(digest.word1())
+                                    .writeLong(digest.word2())
+                                    .writeLong(digest.word3()),
+                            input -> new Digest(
+                                    input.readLong(), input.readLong(), input.readLong(), input.readLong())));
+
+    private Codecs() {}
+
+    /** Returns a new codec of a record, enum or sealed interface. Keep it in a constant: derivation is slow. */
+    @SuppressWarnings("unchecked")
+    public static <T> Codec<T> derive(Class<T> type) {
+        return (Codec<T>) deriveUntyped(type);
+    }
+
+    @SuppressWarnings("unchecked")
+    static Codec<Object> deriveUntyped(Type type) {
+        Codec<?> scalar = SCALARS.get(type);
+        return (Codec<Object>) (scalar != null ? scalar : deriveComposite(type));
+    }
+
+    private static Codec<?> deriveComposite(Type type) {
+        return switch (type) {
+            case Class<?> recordType when recordType.isRecord() -> new RecordCodec(recordType);
+            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
+            case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType);
+            case ParameterizedType list
+            when list.getRawType().equals(List.class) ->
+                createListCodec(deriveUntyped(list.getActualTypeArguments()[0]));
+            case ParameterizedType map
+            when map.getRawType().equals(NavigableMap.class) ->
+                createMapCodec(
+                        deriveUntyped(map.getActualTypeArguments()[0]), deriveUntyped(map.getActualTypeArguments()[1]));
+            default -> throw new IllegalArgumentException("no encoding for type=" + type);
+        };
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static Codec<Object> createEnumCodec(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        return create(
+                (output, value) -> writeVarLong(output, ((Enum<?>) value).ordinal()),
+                input -> constants[(int) readVarLong(input)]);
+    }
+
+    private static Codec<List<Object>> createListCodec(Codec<Object> elementCodec) {
+        return create(
+                (output, list) -> {
+                    writeVarLong(output, list.size());
+                    for (Object element : list) {
+                        elementCodec.write(output, element);
+                    }
+                },
+                input -> {
+                    Object[] elements = new Object[readLength(input)];
+                    for (int index = 0; index < elements.length; index++) {
+                        elements[index] = elementCodec.read(input);
+                    }
+                    return List.of(elements);
+                });
+    }
+
+    private static Codec<NavigableMap<Object, Object>> createMapCodec(
+            Codec<Object> keyCodec, Codec<Object> valueCodec) {
+        return create(
+                (output, map) -> {
+                    writeVarLong(output, map.size());
+                    map.forEach((key, value) -> {
+                        keyCodec.write(output, key);
+                        valueCodec.write(output, value);
+                    });
+                },
+                input -> {
+                    NavigableMap<Object, Object> map = new TreeMap<>();
+                    for (int remaining = readLength(input); remaining > 0; remaining--) {
+                        map.put(keyCodec.read(input), valueCodec.read(input));
+                    }
+                    return Collections.unmodifiableNavigableMap(map);
+                });
+    }
+
+    private static <T> Codec<T> create(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
+        return new Codec<>() {
+            @Override
+            public void write(ByteBuf output, T value) {
+                writer.accept(output, value);
+            }
+
+            @Override
+            public T read(ByteBuf input) {
+                return reader.apply(input);
+            }
+        };
+    }
+
+    private static void writeBytes(ByteBuf output, byte[] bytes) {
+        writeVarLong(output, bytes.length);
+        output.writeBytes(bytes);
+    }
+
+    private static byte[] readBytes(ByteBuf input) {
+        byte[] bytes = new byte[readLength(input)];
+        input.readBytes(bytes);
+        return bytes;
+    }
+
+    /** Every element takes at least one byte, so the remaining input bounds what a length can allocate. */
+    private static int readLength(ByteBuf input) {
+        long length = readVarLong(input);
+        if (length < 0 || length > input.readableBytes()) {
+            throw new DecodeException(
+                    "length=%d exceeds the remaining %d bytes".formatted(length, input.readableBytes()));
+        }
+        return (int) length;
+    }
+
+    private static void writeVarLong(ByteBuf output, long value) {
+        long remaining = value;
+        for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
+            output.writeByte((int) (remaining | 0x80));
+        }
+        output.writeByte((int) remaining);
+    }
+
+    private static long readVarLong(ByteBuf input) {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = input.readByte();
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new DecodeException("integer is longer than 10 bytes");
+    }
+}

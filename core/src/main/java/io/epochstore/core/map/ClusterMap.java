@@ -1,0 +1,94 @@
+package io.epochstore.core.map;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.settings.Settings;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable membership and placement of one epoch.
+ *
+ * @param nodes in ascending order of ID. A retired node is removed some time after no set names it.
+ * @param assignments indexed by partition; empty until the first three nodes are added
+ * @param lostDigests blobs that an operator has declared to have no intact copy
+ */
+public record ClusterMap(
+        UUID clusterId,
+        long epoch,
+        int partitionBits,
+        Settings settings,
+        List<NodeInfo> nodes,
+        List<Assignment> assignments,
+        List<Digest> lostDigests) {
+    public static final Codec<ClusterMap> CODEC = Codecs.derive(ClusterMap.class);
+
+    public int getPartitionCount() {
+        return 1 << partitionBits;
+    }
+
+    public boolean hasPlacement() {
+        return !assignments.isEmpty();
+    }
+
+    public int getPartition(Digest digest) {
+        return digest.getPartition(partitionBits);
+    }
+
+    public Assignment getAssignment(int partition) {
+        return assignments.get(partition);
+    }
+
+    public @Nullable NodeInfo findNode(int nodeId) {
+        int low = 0;
+        int high = nodes.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            NodeInfo node = nodes.get(middle);
+            if (node.id() == nodeId) {
+                return node;
+            } else if (node.id() < nodeId) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the newest node with this name. Scans all nodes. */
+    public @Nullable NodeInfo findNode(String name) {
+        return nodes.reversed().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a node that is known to exist, such as one that a set names. */
+    public NodeInfo getNode(int nodeId) {
+        NodeInfo node = findNode(nodeId);
+        if (node == null) {
+            throw new IllegalStateException("nodeId=%d is not in the map of epoch=%d".formatted(nodeId, epoch));
+        }
+        return node;
+    }
+
+    /** Counts the full holders of {@code assignment} that are live. Repair takes the lowest count first. */
+    public int countLiveCopies(Assignment assignment) {
+        int count = 0;
+        for (SyncedEpoch entry : assignment.syncedEpochs()) {
+            if (getNode(entry.nodeId()).isLive()) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterMap[epoch=%d, nodeCount=%d, partitionCount=%d]"
+                .formatted(epoch, nodes.size(), assignments.size());
+    }
+}

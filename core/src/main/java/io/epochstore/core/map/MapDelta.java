@@ -1,0 +1,66 @@
+package io.epochstore.core.map;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.settings.Settings;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between the maps of {@code epoch - 1} and {@code epoch}.
+ *
+ * @param nodes the new and the changed nodes
+ * @param settings null if unchanged
+ * @param lostDigests null if unchanged
+ */
+public record MapDelta(
+        long epoch,
+        List<NodeInfo> nodes,
+        List<Integer> removedNodeIds,
+        List<Change> changes,
+        @Nullable Settings settings,
+        @Nullable List<Digest> lostDigests) {
+    public static final Codec<MapDelta> CODEC = Codecs.derive(MapDelta.class);
+
+    /** The new assignment of a partition. The first placement lists every partition. */
+    public record Change(int partition, Assignment assignment) {}
+
+    public ClusterMap applyTo(ClusterMap map) {
+        if (epoch != map.epoch() + 1) {
+            throw new IllegalArgumentException(
+                    "delta of epoch=%d does not follow epoch=%d".formatted(epoch, map.epoch()));
+        }
+        return new ClusterMap(
+                map.clusterId(),
+                epoch,
+                map.partitionBits(),
+                Objects.requireNonNullElse(settings, map.settings()),
+                applyToNodes(map),
+                applyToAssignments(map),
+                Objects.requireNonNullElse(lostDigests, map.lostDigests()));
+    }
+
+    private List<NodeInfo> applyToNodes(ClusterMap map) {
+        if (nodes.isEmpty() && removedNodeIds.isEmpty()) {
+            return map.nodes();
+        }
+        NavigableMap<Integer, NodeInfo> nodesById = new TreeMap<>();
+        map.nodes().forEach(node -> nodesById.put(node.id(), node));
+        nodes.forEach(node -> nodesById.put(node.id(), node));
+        removedNodeIds.forEach(nodesById::remove);
+        return List.copyOf(nodesById.values());
+    }
+
+    private List<Assignment> applyToAssignments(ClusterMap map) {
+        if (changes.isEmpty()) {
+            return map.assignments();
+        }
+        Assignment[] assignments = map.assignments().toArray(new Assignment[map.getPartitionCount()]);
+        changes.forEach(change -> assignments[change.partition()] = change.assignment());
+        return List.of(assignments);
+    }
+}

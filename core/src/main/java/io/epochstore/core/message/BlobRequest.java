@@ -1,0 +1,57 @@
+package io.epochstore.core.message;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.codec.Tag;
+import java.util.List;
+
+/** A request of a client to a storage node. A node that is behind {@code epoch} catches up before it decides. */
+public sealed interface BlobRequest extends Request {
+    /**
+     * Reads up to {@code maxLength} bytes from {@code offset}, which is at most {@link Limits#CHUNK_BYTES}. Answered by
+     * {@link Response.Content} at any epoch, or by {@link Response.Absent}.
+     */
+    @Tag(10)
+    record Read(long epoch, Digest digest, long offset, int maxLength) implements BlobRequest {}
+
+    /**
+     * Reads a whole blob of up to {@link Limits#MAX_INLINE_BYTES}. As {@link Read}, but the answer for a larger blob has
+     * its size and no bytes.
+     */
+    @Tag(11)
+    record ReadInline(long epoch, Digest digest) implements BlobRequest {}
+
+    /** Writes a blob of up to {@link Limits#CHUNK_BYTES} (P3). Answered by {@link Response.Stored}. */
+    @Tag(12)
+    record Put(long epoch, Digest digest, byte[] content) implements BlobRequest {}
+
+    /**
+     * Writes a blob without its content, from the node's own copy or from a completely staged upload. Answered by
+     * {@link Response.Stored}, or fails with {@code CONTENT_NEEDED}. An upload survives a refused commit.
+     *
+     * @param uploadId 0 if nothing was staged
+     */
+    @Tag(13)
+    record Commit(long epoch, Digest digest, long uploadId) implements BlobRequest {}
+
+    /**
+     * Stages one chunk of a blob that is larger than {@link Limits#CHUNK_BYTES}. Every chunk but the last has that size,
+     * and at most {@link Limits#UPLOAD_WINDOW_CHUNKS} chunks from the first unacknowledged one are in flight. Answered
+     * by {@link Response.Done}; for the last chunk, once the upload is verified and durable. Fails with {@code
+     * CONTENT_NEEDED} if the node has dropped the upload.
+     *
+     * @param uploadId random and not 0
+     */
+    @Tag(14)
+    record StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) implements BlobRequest {}
+
+    /** Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}. */
+    @Tag(15)
+    record CheckDigests(long epoch, List<Digest> digests) implements BlobRequest {}
+
+    /**
+     * Asks for a linearizable read of the ledger's epoch that begins after this request arrives (P6). Answered by {@link
+     * Response.FreshEpoch}, or fails with {@code NO_QUORUM}.
+     */
+    @Tag(16)
+    record GetFreshEpoch() implements BlobRequest {}
+}

@@ -1,0 +1,31 @@
+package io.epochstore.core.message;
+
+/** Why a request failed. Encoded by ordinal, so new constants go last. */
+public enum ErrorCode {
+    /** The write's epoch is below the replica's. Fetch the map and retry. */
+    STALE_EPOCH,
+    /** The node cannot reach a majority of the ledger (P9). */
+    NO_QUORUM,
+    /** The process cannot decide the request now: it is not registered, is behind, or its disk has failed. */
+    UNAVAILABLE,
+    /** The node is not a live member of the partition's current set in that epoch. */
+    NOT_REPLICA,
+    /** The node has no intact copy or staged upload with which to commit the digest. Send the content. */
+    CONTENT_NEEDED,
+    /** The node's copy failed its checksum. This never means "absent". */
+    DAMAGED_COPY,
+    DIGEST_MISMATCH,
+    TOO_LARGE,
+    NO_SPACE,
+    /** A queue is full, and the request was not started. */
+    OVERLOADED,
+    UNREACHABLE,
+    TIMEOUT,
+    INVALID_REQUEST,
+    UNAUTHORIZED,
+    /** The connection or registration is meant for another cluster or another process. */
+    WRONG_TARGET,
+    NOT_LEADER,
+    /** The ledger refuses the registration for good, as it does for a retired node's data directory. */
+    REGISTRATION_REFUSED
+}

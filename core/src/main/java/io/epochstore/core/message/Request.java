@@ -1,0 +1,21 @@
+package io.epochstore.core.message;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Tag;
+
+/** A message to a storage node or a ledger member. Any request may be answered by a {@link Response.Failure}. */
+public sealed interface Request permits BlobRequest, SyncRequest, LedgerRequest, Request.GetMap, Request.Ping {
+    Codec<Request> CODEC = Codecs.derive(Request.class);
+
+    /**
+     * Asks for the maps after {@code afterEpoch}. Answered by {@link Response.MapUpdate}. A ledger member holds the
+     * request for up to {@code waitMillis} until it has a newer map; a storage node answers at once.
+     */
+    @Tag(1)
+    record GetMap(long afterEpoch, int waitMillis) implements Request {}
+
+    /** Answered by {@link Response.Pong} if the storage node is registered and its disk works. */
+    @Tag(2)
+    record Ping() implements Request {}
+}

@@ -1,0 +1,105 @@
+package io.epochstore.core.message;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Tag;
+import java.util.List;
+import java.util.UUID;
+
+/** The answer to a {@link Request}. An {@code epoch} is the responder's own, or 0 if it may not report one (P1). */
+public sealed interface Response {
+    Codec<Response> CODEC = Codecs.derive(Response.class);
+
+    Done DONE = new Done();
+
+    /** The request was refused, or did not get an answer. */
+    @Tag(1)
+    record Failure(ErrorCode code, long epoch, String message) implements Response {
+        public Failure(ErrorCode code, String message) {
+            this(code, 0, message);
+        }
+    }
+
+    /** The request succeeded and has no result. */
+    @Tag(2)
+    record Done() implements Response {}
+
+    /**
+     * Brings a map up to {@code epoch}. {@link io.epochstore.core.map.MapHistory} creates and applies it.
+     *
+     * @param snapshot an encoded map, or empty
+     * @param deltas consecutive encoded deltas, the last of which is for {@code epoch}
+     */
+    @Tag(3)
+    record MapUpdate(long epoch, byte[] snapshot, List<byte[]> deltas) implements Response {}
+
+    /** The node serves in this incarnation. */
+    @Tag(4)
+    record Pong(long epoch, long incarnation) implements Response {}
+
+    /** Bytes of a blob whose whole size is {@code size}. */
+    @Tag(10)
+    record Content(long epoch, long size, byte[] bytes) implements Response {}
+
+    /** The node had no copy at {@code epoch}, which is at least the request's. */
+    @Tag(11)
+    record Absent(long epoch) implements Response {}
+
+    /** The node's copy is durable, and acknowledged in the request's {@code epoch}. */
+    @Tag(12)
+    record Stored(long epoch, boolean wasPresent) implements Response {}
+
+    /** One answer for each digest of the request, in order, all at {@code epoch}. */
+    @Tag(13)
+    record Holdings(long epoch, List<Holding> holdings) implements Response {}
+
+    /** No epoch above {@code epoch} was committed when the request arrived. */
+    @Tag(14)
+    record FreshEpoch(long epoch) implements Response {}
+
+    /** One page for each cursor of the request, in order. */
+    @Tag(20)
+    record LogPages(long epoch, long incarnation, List<LogPage> pages) implements Response {}
+
+    /** The requested blobs of which the node has an intact copy, in request order. */
+    @Tag(21)
+    record Blobs(List<Blob> blobs) implements Response {}
+
+    /** A whole blob. */
+    record Blob(Digest digest, byte[] content) {}
+
+    /** The registration was committed in the epoch {@code incarnation}. */
+    @Tag(30)
+    record Registered(UUID startId, int nodeId, long incarnation) implements Response {}
+
+    /**
+     * A member's answer to a heartbeat.
+     *
+     * @param repairBytesPerSecond the node's share of the repair budgets; meaningful only from the leader
+     */
+    @Tag(31)
+    record HeartbeatAck(long epoch, boolean isLeader, long membershipVersion, long repairBytesPerSecond)
+            implements Response {}
+
+    /**
+     * A member's answer to a majority probe. The log indexes make a majority of these answers a linearizable read: every
+     * committed entry is in the log of one of them, so an {@code appliedIndex} that reaches their highest {@code
+     * lastLogIndex} comes with the newest epoch.
+     *
+     * @param memberName the name under which the responder is, or will be, in {@code membership}
+     * @param epoch the epoch after {@code appliedIndex}; 0 until the member has caught up after its start, since its log
+     *     may be from an old disk
+     * @param minSpacingMicros the least time between two probes of one node
+     */
+    @Tag(32)
+    record ProbeAck(
+            String memberName,
+            LedgerMembership membership,
+            long epoch,
+            long appliedIndex,
+            long lastLogIndex,
+            int minSpacingMicros)
+            implements Response {}
+}

@@ -1,0 +1,13 @@
+package io.epochstore.core.runtime;
+
+import java.util.function.Consumer;
+
+/** Sends and receives unreliable datagrams. Confined to one {@link EventLoop}. */
+public interface DatagramTransport {
+    /** Leaves room in a 1,500-byte MTU for the IP and UDP headers and an authentication tag. */
+    int MAX_PAYLOAD_BYTES = 1350;
+
+    void sendDatagram(Endpoint target, byte[] payload);
+
+    void setReceiver(Consumer<byte[]> receiver);
+}

@@ -1,0 +1,52 @@
+package io.epochstore.core.settings;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** A cluster-wide setting that operators change at run time. It is stored by its key, so the order here is free. */
+public enum Setting {
+    DOWN_TIMEOUT(Unit.DURATION, "10s", "Silence after which a corroborated suspect becomes DOWN."),
+    REPAIR_DELAY(Unit.DURATION, "10m", "Time after which a DOWN node becomes FAILED and its data is copied again."),
+    MAINTENANCE_TIMEOUT(Unit.DURATION, "1h", "Time after which the data of a node in maintenance is copied again."),
+    LEASE_TIME(Unit.DURATION, "0s", "How long an answer of the ledger's majority permits writes."),
+    REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),
+    REPAIR_CLUSTER_RATE(Unit.BYTES, "100GiB", "The most bytes per second that all nodes together fetch."),
+    SCRUB_RATE(Unit.BYTES, "8MiB", "The bytes per second that one node verifies in the background; 0 stops the scrub.");
+
+    private final Unit unit;
+    private final long defaultValue;
+    private final String description;
+
+    Setting(Unit unit, String defaultText, String description) {
+        this.unit = unit;
+        this.defaultValue = unit.parseValue(defaultText);
+        this.description = description;
+    }
+
+    /** Returns the setting with this key, in any letter case, or throws {@link IllegalArgumentException}. */
+    public static Setting parseKey(String key) {
+        for (Setting setting : values()) {
+            if (setting.name().equalsIgnoreCase(key.strip())) {
+                return setting;
+            }
+        }
+        throw new IllegalArgumentException("unknown setting '%s', expected one of %s"
+                .formatted(key, Arrays.stream(values()).map(Setting::getKey).toList()));
+    }
+
+    public String getKey() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public Unit getUnit() {
+        return unit;
+    }
+
+    public long getDefaultValue() {
+        return defaultValue;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}

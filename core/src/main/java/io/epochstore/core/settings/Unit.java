@@ -1,0 +1,82 @@
+package io.epochstore.core.settings;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The syntax of a quantity such as {@code 500ms} or {@code 1.5GiB}. Letter case is ignored. */
+public enum Unit {
+    /** In nanoseconds. */
+    DURATION("10s"),
+    BYTES("64MiB"),
+    COUNT("10");
+
+    private record Suffix(String text, long factor) {}
+
+    private static final Pattern SYNTAX = Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([A-Za-z]*)");
+
+    private final String example;
+
+    Unit(String example) {
+        this.example = example;
+    }
+
+    /** Returns the value in the base unit, or throws {@link IllegalArgumentException}. */
+    public long parseValue(String text) {
+        Matcher matcher = SYNTAX.matcher(text.strip());
+        if (matcher.matches()) {
+            BigDecimal number = new BigDecimal(matcher.group(1));
+            for (Suffix suffix : listSuffixes()) {
+                if (suffix.text.equalsIgnoreCase(matcher.group(2))
+                        || (number.signum() == 0 && matcher.group(2).isEmpty())) {
+                    BigDecimal value = number.multiply(BigDecimal.valueOf(suffix.factor));
+                    if (value.toBigInteger().bitLength() < Long.SIZE - 2) {
+                        return value.longValue();
+                    }
+                }
+            }
+        }
+        throw new IllegalArgumentException("invalid value '%s', expected a value such as %s".formatted(text, example));
+    }
+
+    /** Formats {@code value} exactly, with the largest suffix that divides it. */
+    public String formatValue(long value) {
+        if (value == 0) {
+            return this == DURATION ? "0s" : "0";
+        }
+        Suffix suffix = listSuffixes().stream()
+                .filter(candidate -> value % candidate.factor == 0)
+                .findFirst()
+                .orElseThrow();
+        return value / suffix.factor + suffix.text;
+    }
+
+    private List<Suffix> listSuffixes() {
+        return switch (this) {
+            case DURATION ->
+                List.of(
+                        new Suffix("d", TimeUnit.DAYS.toNanos(1)),
+                        new Suffix("h", TimeUnit.HOURS.toNanos(1)),
+                        new Suffix("m", TimeUnit.MINUTES.toNanos(1)),
+                        new Suffix("s", 1_000_000_000),
+                        new Suffix("ms", 1_000_000),
+                        new Suffix("us", 1000),
+                        new Suffix("ns", 1));
+            case BYTES ->
+                List.of(
+                        new Suffix("TiB", 1L << 40),
+                        new Suffix("GiB", 1 << 30),
+                        new Suffix("MiB", 1 << 20),
+                        new Suffix("KiB", 1 << 10),
+                        new Suffix("TB", 1_000_000_000_000L),
+                        new Suffix("GB", 1_000_000_000),
+                        new Suffix("MB", 1_000_000),
+                        new Suffix("kB", 1000),
+                        new Suffix("B", 1),
+                        new Suffix("", 1));
+            case COUNT -> List.of(new Suffix("", 1));
+        };
+    }
+}

@@ -1,0 +1,115 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.PartitionUsage;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * The blobs, digest logs and sync cursors on one node's disk.
+ *
+ * <p>Confined to one event loop. No method blocks on the disk. A callback runs exactly once, on the loop, possibly before
+ * the method returns. The caller must not modify an array that it has passed in or received.
+ */
+public interface BlobStore {
+    /** Returns the random ID that the data directory got when it was formatted. */
+    UUID getStoreId();
+
+    /**
+     * Permits writes, whose log positions then carry {@code incarnation}. Called after each registration, with a rising
+     * {@code incarnation} and always the same {@code partitionBits}. Reads work before the first call.
+     */
+    void activate(long incarnation, int partitionBits);
+
+    /** Returns the highest incarnation of any stored log position, or 0. */
+    long getLastIncarnation();
+
+    CopyState getCopyState(Digest digest);
+
+    /** Returns the size of a durable or damaged copy, or -1. */
+    long getBlobSize(Digest digest);
+
+    /** Reads up to {@code maxLength} bytes from {@code offset}, and verifies their checksum. */
+    void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+
+    /**
+     * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.
+     * The append is ordered at this call. It succeeds once a copy is durable and listed in the digest log; an existing
+     * copy is not written again unless it is damaged.
+     */
+    void appendBlob(Digest digest, byte[] content, Consumer<WriteResult> callback);
+
+    /** Begins to stage a blob that is larger than {@link Limits#CHUNK_BYTES}. */
+    Upload beginUpload(Digest digest, long size);
+
+    /**
+     * Succeeds once every append and commit that was ordered before this call has completed: it is durable and listed, or
+     * it has failed. Costs no disk access if there is none.
+     */
+    void awaitWrites(Consumer<WriteResult> callback);
+
+    /**
+     * Returns up to {@code maxCount} entries after {@code cursor}, or from the beginning if the log lacks that position.
+     * Only durable and damaged copies are listed. A page without entries has the position at which it began.
+     */
+    LogPage readLog(int partition, LogPosition cursor, int maxCount);
+
+    /** Returns the position of the last entry, or {@link LogPosition#START}. */
+    LogPosition getLogEnd(int partition);
+
+    /** Returns how far this node has pulled the log of {@code sourceId}, or {@link LogPosition#START}. */
+    LogPosition getCursor(int partition, int sourceId);
+
+    /**
+     * Moves a cursor past blobs that are all durable here. It becomes durable within seconds. Recovery never returns a
+     * cursor that is past a blob which the disk has lost.
+     */
+    void setCursor(int partition, int sourceId, LogPosition position);
+
+    /** Forgets the cursors of {@code partition} whose source does not satisfy {@code isRetained}. */
+    void retainCursors(int partition, IntPredicate isRetained);
+
+    /**
+     * Drops the partition's blobs, log and cursors at this call, as one step that recovery sees whole or not at all (P10).
+     * The partition must have no pending write. Its space is reclaimed in the background.
+     */
+    void releasePartition(int partition);
+
+    /** Returns the partitions that have a blob or a cursor, in ascending order. */
+    List<PartitionUsage> listPartitionUsage();
+
+    /** Returns up to {@code maxCount} copies that a read or the scrub found damaged. Storing one again repairs it. */
+    List<LogPage.Entry> listDamagedCopies(int maxCount);
+
+    /** Removes a damaged copy whose loss an operator has declared. Does nothing to an intact copy. */
+    void discardDamagedCopy(Digest digest);
+
+    void setScrubRate(long bytesPerSecond);
+
+    /** Returns what {@link #saveMetadata} last made durable before this store was opened, or an empty array. */
+    byte[] getRecoveredMetadata();
+
+    /** Atomically replaces the node's metadata, in the background. */
+    void saveMetadata(byte[] metadata);
+
+    StoreStatus getStatus();
+
+    /** A large blob on its way to its own file. Nothing of it is visible, or survives a restart, before its commit. */
+    interface Upload {
+        /**
+         * Appends the next chunk, which has {@link Limits#CHUNK_BYTES} unless it is the last. Several calls may be
+         * outstanding. The last chunk succeeds once the whole content matches the digest and is durable.
+         */
+        void writeChunk(byte[] content, Consumer<WriteResult> callback);
+
+        /** As {@link BlobStore#appendBlob}, once the last chunk has succeeded. Ends the upload. */
+        void commit(Consumer<WriteResult> callback);
+
+        /** Deletes what was staged. Does nothing after a commit. */
+        void abort();
+    }
+}

@@ -1,0 +1,11 @@
+package io.epochstore.store;
+
+/** What a store has of one blob. */
+public enum CopyState {
+    ABSENT,
+    /** Appended, and not yet durable. */
+    PENDING,
+    DURABLE,
+    /** Listed, but its bytes failed verification. */
+    DAMAGED
+}

@@ -1,0 +1,19 @@
+package io.epochstore.store;
+
+/**
+ * A store's gauges.
+ *
+ * @param usedBytes the content bytes of its blobs
+ * @param freeBytes the bytes that it can still accept; 0 when it is full
+ * @param reclaimableBytes the bytes of released blobs that still take space
+ * @param hasFailed whether the disk has failed, so that the store accepts no write until it is opened again
+ * @param stallNanos how long the oldest disk write or fsync in progress has taken, or 0
+ */
+public record StoreStatus(
+        long blobCount,
+        long usedBytes,
+        long freeBytes,
+        long reclaimableBytes,
+        long damagedBlobCount,
+        boolean hasFailed,
+        long stallNanos) {}
