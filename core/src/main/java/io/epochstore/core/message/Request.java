@@ -5,7 +5,8 @@ import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
 
 /** A message to a storage node or a ledger member. Any request may be answered by a {@link Response.Failure}. */
-public sealed interface Request permits BlobRequest, SyncRequest, LedgerRequest, Request.GetMap, Request.Ping {
+public sealed interface Request
+        permits BlobRequest, SyncRequest, LedgerRequest, Request.GetMap, Request.Ping, Request.MemberCall {
     Codec<Request> CODEC = Codecs.derive(Request.class);
 
     /**
@@ -18,4 +19,11 @@ public sealed interface Request permits BlobRequest, SyncRequest, LedgerRequest,
     /** Answered by {@link Response.Pong} if the storage node is registered and its disk works. */
     @Tag(2)
     record Ping() implements Request {}
+
+    /**
+     * A call of one ledger member to another, in the ledger's own encoding. Served only on the Raft port, and answered
+     * by {@link Response.MemberResult}.
+     */
+    @Tag(3)
+    record MemberCall(byte[] payload) implements Request {}
 }

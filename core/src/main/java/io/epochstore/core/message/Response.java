@@ -39,6 +39,10 @@ public sealed interface Response {
     @Tag(4)
     record Pong(long epoch, long incarnation) implements Response {}
 
+    /** The result of a {@link Request.MemberCall}. */
+    @Tag(5)
+    record MemberResult(byte[] payload) implements Response {}
+
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
     record Content(long epoch, long size, byte[] bytes) implements Response {}
