@@ -1,0 +1,30 @@
+package io.epochstore.core.disk;
+
+import java.io.IOException;
+
+import java.io.Closeable;
+
+/** An open file of a {@link Disk}. Only {@link #tryReadCached} is safe on an event loop. */
+public interface DiskFile extends Closeable {
+    long getSize() throws IOException;
+
+    /** Fills {@code parts} with consecutive bytes from {@code position}, or throws {@link java.io.EOFException}. */
+    void read(long position, byte[]... parts) throws IOException;
+
+    /** As {@link #read}, but returns false if that would wait for the device or fail. */
+    boolean tryReadCached(long position, byte[]... parts);
+
+    /** Writes {@code parts} consecutively from {@code position}. After an exception, any of the bytes may be written. */
+    void write(long position, byte[]... parts) throws IOException;
+
+    /** Makes the content and size durable. After an exception, unsynced bytes may be readable and yet never durable. */
+    void sync() throws IOException;
+
+    void truncate(long size) throws IOException;
+
+    /** Deallocates a range, which then reads as zeros. Returns false if the file system cannot. */
+    boolean punchHole(long position, long length) throws IOException;
+
+    /** Drops the clean cached pages, so that later reads show what the device holds. */
+    void evictCache() throws IOException;
+}
