@@ -30,4 +30,16 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../conf</directory>
+        <targetPath>io/epochstore/launcher</targetPath>
+        <includes>
+          <include>server-jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,113 @@
+package io.epochstore.launcher;
+
+import io.epochstore.core.settings.Setting;
+import io.epochstore.core.settings.Settings;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The shape of a new local cluster. Each setter returns this object. */
+public final class ClusterOptions {
+    public static final int DEFAULT_PARTITION_COUNT = 1024;
+
+    /** Far above the group IDs that systems assign. A process's port is added to it. */
+    private static final int FIRST_GROUP_ID = 2_000_000_000;
+
+    int nodeCount = 6;
+    int rackCount = 3;
+    int ledgerCount = 3;
+    int partitionCount = DEFAULT_PARTITION_COUNT;
+    int basePort;
+    boolean isTlsEnabled;
+    final Map<String, String> settings = new LinkedHashMap<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private @Nullable String cpuList;
+    private @Nullable String heapSize;
+    private @Nullable Long nodeCapacityBytes;
+    private boolean isPartitionable;
+
+    public ClusterOptions setNodeCount(int count) {
+        nodeCount = checkRange("node count", count, 3, 2000);
+        return this;
+    }
+
+    public ClusterOptions setRackCount(int count) {
+        rackCount = checkRange("rack count", count, 1, 2000);
+        return this;
+    }
+
+    public ClusterOptions setLedgerCount(int count) {
+        ledgerCount = checkRange("ledger member count", count, 1, 9);
+        return this;
+    }
+
+    public ClusterOptions setPartitionCount(int count) {
+        if (Integer.bitCount(checkRange("partition count", count, 2, 65_536)) != 1) {
+            throw new IllegalArgumentException("partition count is %d, expected a power of two".formatted(count));
+        }
+        partitionCount = count;
+        return this;
+    }
+
+    /** Sets the first port. By default, free ports are chosen and reserved until the cluster is closed. */
+    public ClusterOptions setBasePort(int port) {
+        basePort = checkRange("base port", port, 1, 65_000);
+        return this;
+    }
+
+    /** Sets a cluster-wide setting, such as {@code down_timeout} to {@code 2s}. */
+    public ClusterOptions putSetting(String key, String value) {
+        Settings.DEFAULTS.withValue(key, value);
+        settings.put(Setting.parseKey(key).getKey(), value);
+        return this;
+    }
+
+    /** Confines all processes to these CPUs, in the syntax of {@code taskset -c}. */
+    public ClusterOptions setCpuList(@Nullable String cpus) {
+        cpuList = cpus;
+        return this;
+    }
+
+    /** Sets the maximum heap of each process, such as {@code 256m}. */
+    public ClusterOptions setHeapSize(@Nullable String size) {
+        heapSize = size;
+        return this;
+    }
+
+    /** Adds a JVM option to all processes. In it, <code>{name}</code> stands for the process's name. */
+    public ClusterOptions addJvmOption(String option) {
+        jvmOptions.add(option);
+        return this;
+    }
+
+    public ClusterOptions setNodeCapacityBytes(long bytes) {
+        nodeCapacityBytes = bytes;
+        return this;
+    }
+
+    /** Generates credentials, and requires TLS and tokens on every port. */
+    public ClusterOptions setTlsEnabled(boolean isEnabled) {
+        isTlsEnabled = isEnabled;
+        return this;
+    }
+
+    /** Permits {@link LocalCluster#partitionNetwork}, which requires {@link NetworkPartition#isSupported()}. */
+    public ClusterOptions setPartitionable(boolean isEnabled) {
+        isPartitionable = isEnabled;
+        return this;
+    }
+
+    ProcessOptions toProcessOptions() {
+        return new ProcessOptions(
+                cpuList, heapSize, List.copyOf(jvmOptions), nodeCapacityBytes, isPartitionable ? FIRST_GROUP_ID : null);
+    }
+
+    private static int checkRange(String name, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s is %d, expected %d to %d".formatted(name, value, min, max));
+        }
+        return value;
+    }
+}

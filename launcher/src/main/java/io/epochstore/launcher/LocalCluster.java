@@ -1,0 +1,235 @@
+package io.epochstore.launcher;
+
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.ClusterStatus;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real processes on loopback, described by {@code cluster.json} in its directory. The processes run this
+ * JVM's class path, which must hold the {@code cli} module, and outlive this object unless {@link #stopAll} or {@link
+ * #killAll} is called. Thread-safe. Failures are reported as {@link LauncherException} or {@link WaitTimeoutException}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
+
+    private final Path directory;
+    private final ClusterDirectory files;
+    private final ProcessControl processes;
+    private final PortAllocator ports;
+    private final AdminClient adminClient;
+
+    private LocalCluster(ClusterDirectory files, PortAllocator ports) {
+        this.directory = files.getPath();
+        this.files = files;
+        this.processes = new ProcessControl(directory);
+        this.ports = ports;
+        this.adminClient = new AdminClient(
+                () -> getManifest().listAdminUrls(),
+                () -> getManifest().adminToken(),
+                findSslContext(),
+                AdminClient.DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /**
+     * Creates a cluster in {@code directory} and returns once it takes writes. If the directory has one already, its
+     * stopped processes are started, and of {@code options} only the settings apply.
+     */
+    public static LocalCluster startCluster(Path directory, ClusterOptions options) {
+        ClusterDirectory files = new ClusterDirectory(directory);
+        PortAllocator ports = new PortAllocator(options.basePort);
+        files.createIfAbsent(options, ports);
+        LocalCluster cluster = new LocalCluster(files, ports);
+        try {
+            cluster.startAll();
+            if (!options.settings.isEmpty()) {
+                cluster.adminClient.updateSettings(options.settings);
+            }
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Attaches to the cluster in {@code directory}, without starting anything. */
+    public static LocalCluster openCluster(Path directory) {
+        int firstPort = ClusterManifest.readFrom(directory)
+                .ledger()
+                .getFirst()
+                .adminUrl()
+                .getPort();
+        return new LocalCluster(new ClusterDirectory(directory), new PortAllocator(firstPort));
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Reads the manifest, which has the present PIDs and addresses. */
+    public ClusterManifest getManifest() {
+        return ClusterManifest.readFrom(directory);
+    }
+
+    /** Returns the admin client of the whole ledger, which this object owns. */
+    public AdminClient getAdminClient() {
+        return adminClient;
+    }
+
+    /** Returns a new admin client that sends each request once, to one ledger member. The caller closes it. */
+    public AdminClient createMemberClient(String name) {
+        ClusterManifest manifest = getManifest();
+        if (!(manifest.getProcess(name) instanceof ProcessEntry.Ledger member)) {
+            throw new LauncherException(name + " is not a ledger member");
+        }
+        return new AdminClient(() -> List.of(member.adminUrl()), manifest::adminToken, findSslContext(), Duration.ZERO);
+    }
+
+    /** Returns a context that trusts the cluster's CA, or null if the cluster does not use TLS. */
+    public @Nullable SSLContext findSslContext() {
+        return files.findSslContext();
+    }
+
+    public Path getLogFile(String name) {
+        return processes.getLogFile(name);
+    }
+
+    /** Returns the process, also if it is paused, for its PID and CPU time. */
+    public Optional<ProcessHandle> findProcess(String name) {
+        return processes.findProcess(getManifest().getProcess(name));
+    }
+
+    /** Waits until the ledger has a leader that is running, and returns its name. */
+    public String waitForLeader() {
+        AtomicReference<@Nullable String> leader = new AtomicReference<>();
+        adminClient.waitUntil("a ledger leader", START_TIMEOUT, () -> {
+            ClusterStatus status = adminClient.getStatus();
+            String name = status.ledger().leader();
+            leader.set(name);
+            return !status.stale() && name != null && findProcess(name).isPresent();
+        });
+        return Objects.requireNonNull(leader.get());
+    }
+
+    /** Starts {@code count} more nodes, spread over the racks, and returns their names once they are {@code PENDING}. */
+    public List<String> spawnNodes(int count) {
+        List<String> names = files.addNodes(count, ports);
+        startProcesses(names);
+        waitUntilReady(names);
+        return names;
+    }
+
+    /** Starts one more ledger process and returns its name. It votes once it is added through the admin API. */
+    public String spawnLedgerMember() {
+        String name = files.addLedgerMember(ports);
+        startProcesses(List.of(name));
+        return name;
+    }
+
+    /** Sends SIGKILL and waits for the exit. Has no effect on a process that is not running. */
+    public void killProcess(String name) {
+        processes.killProcesses(List.of(getManifest().getProcess(name)));
+    }
+
+    /** Sends SIGTERM and waits for the exit, with SIGKILL after 15 s. */
+    public void stopProcess(String name) {
+        processes.stopProcesses(List.of(getManifest().getProcess(name)), GRACE_PERIOD);
+    }
+
+    /** Sends SIGSTOP. */
+    public void pauseProcess(String name) {
+        processes.sendSignal(getManifest().getProcess(name), "STOP");
+    }
+
+    /** Sends SIGCONT. */
+    public void resumeProcess(String name) {
+        processes.sendSignal(getManifest().getProcess(name), "CONT");
+    }
+
+    /** Kills the process and erases its data directory. */
+    public void wipeProcess(String name) {
+        killProcess(name);
+        PrivateFiles.deleteTree(Path.of(getManifest().getProcess(name).dataDir()));
+    }
+
+    /**
+     * Stops the process if it runs, and starts it with the same data directory and ports. Returns once it listens,
+     * which needs no other process; {@link #waitUntilReady} waits for its registration.
+     */
+    public void restartProcess(String name) {
+        stopProcess(name);
+        startProcesses(List.of(name));
+    }
+
+    /** Starts those of the named processes that are not running, and returns once they all listen. */
+    public void startProcesses(Collection<String> names) {
+        for (String name : names) {
+            files.updateManifest(manifest -> {
+                ProcessEntry entry = manifest.getProcess(name);
+                return processes.findProcess(entry).isPresent()
+                        ? manifest
+                        : manifest.withPid(
+                                name,
+                                processes.startProcess(
+                                        entry, manifest.processOptions(), files.prepareArguments(manifest, entry)));
+            });
+        }
+        new ReadinessProbe(this, processes).waitUntilListening(names, START_TIMEOUT);
+    }
+
+    /** Waits until the named nodes have registered, and the named ledger members have caught up. */
+    public void waitUntilReady(Collection<String> names) {
+        new ReadinessProbe(this, processes).waitUntilReady(names, START_TIMEOUT);
+    }
+
+    /** Starts every process that is not running, except retired nodes, and returns once the cluster takes writes. */
+    public void startAll() {
+        throw new UnsupportedOperationException("the server commands are not built yet");
+    }
+
+    /** Stops the storage nodes and then the ledger, with SIGTERM. */
+    public void stopAll() {
+        ClusterManifest manifest = getManifest();
+        processes.stopProcesses(manifest.nodes(), GRACE_PERIOD);
+        processes.stopProcesses(manifest.ledger(), GRACE_PERIOD);
+    }
+
+    /** Sends SIGKILL to all processes at once. */
+    public void killAll() {
+        processes.killProcesses(getManifest().listProcesses());
+    }
+
+    /**
+     * Cuts the named processes off from the others until the result is closed.
+     *
+     * @param clientAddresses the source addresses of the native clients on the side of {@code names}, from {@link
+     *     NetworkPartition#getClientAddress}; all other native clients are on the other side
+     */
+    public NetworkPartition partitionNetwork(
+            Collection<String> names, Collection<InetAddress> clientAddresses, NetworkPartition.Direction direction) {
+        return new NetworkPartition(getManifest(), names, clientAddresses, direction);
+    }
+
+    /** Kills all processes, deletes the cluster's directory and closes this object. */
+    public void destroyCluster() {
+        killAll();
+        PrivateFiles.deleteTree(directory);
+        close();
+    }
+
+    /** Releases this object's connections and port reservations. The processes keep running. */
+    @Override
+    public void close() {
+        adminClient.close();
+        ports.close();
+    }
+}

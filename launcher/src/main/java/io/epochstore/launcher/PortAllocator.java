@@ -1,0 +1,92 @@
+package io.epochstore.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Hands out loopback ports in ascending order. */
+final class PortAllocator implements AutoCloseable {
+    /** Automatic ports stay below the kernel's ephemeral range, so that no outgoing connection takes one. */
+    private static final int FIRST_AUTOMATIC_PORT = 20_000;
+
+    private static final int BLOCK_SIZE = 64;
+    private static final int BLOCK_COUNT = 192;
+
+    /** A socket bound to the first port of a block keeps other launchers out of it, also while a process is down. */
+    private final List<ServerSocket> reservations = new ArrayList<>();
+
+    private final boolean isAutomatic;
+    private int nextPort;
+
+    /** Starts at {@code firstPort}, or with 0 in a block of ports that it reserves. */
+    PortAllocator(int firstPort) {
+        this.isAutomatic = firstPort == 0;
+        this.nextPort = firstPort;
+    }
+
+    /** Skips the ports below {@code port}. Has no effect on automatic ports. */
+    synchronized void advanceTo(int port) {
+        if (!isAutomatic) {
+            nextPort = Math.max(nextPort, port);
+        }
+    }
+
+    /** Returns the next {@code count} ports that are free. */
+    synchronized List<Integer> allocatePorts(int count) {
+        List<Integer> ports = new ArrayList<>();
+        while (ports.size() < count) {
+            if (isAutomatic && (nextPort == 0 || (nextPort - FIRST_AUTOMATIC_PORT) % BLOCK_SIZE == 0)) {
+                nextPort = reserveBlock() + 1;
+            }
+            if (nextPort > 0xffff) {
+                throw new LauncherException("no free port is left below 65536; choose a lower base port");
+            }
+            if (isFree(nextPort)) {
+                ports.add(nextPort);
+            }
+            nextPort++;
+        }
+        return ports;
+    }
+
+    static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private int reserveBlock() {
+        int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+        IOException lastFailure = null;
+        for (int offset = 0; offset < BLOCK_COUNT; offset++) {
+            int port = FIRST_AUTOMATIC_PORT + (firstBlock + offset) % BLOCK_COUNT * BLOCK_SIZE;
+            try {
+                reservations.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+                return port;
+            } catch (IOException e) {
+                lastFailure = e;
+            }
+        }
+        throw new LauncherException("no block of ports is free", Objects.requireNonNull(lastFailure));
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            for (ServerSocket reservation : reservations) {
+                reservation.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.epochstore.launcher;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Files that only their owner may read. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Writes {@code file} with mode 0600. A reader sees the old content or the new, also after a crash. */
+    public static void replaceFile(Path file, String content) {
+        try {
+            Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+            Files.createDirectories(directory);
+            Path temporaryFile = Files.createTempFile(directory, ".", ".tmp"); // Created with mode 0600.
+            Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new LauncherException("cannot write " + file, e);
+        }
+    }
+
+    /** Deletes {@code directory} with its content, if it exists. Symbolic links are not followed. */
+    public static void deleteTree(Path directory) {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new LauncherException("cannot delete " + directory, e);
+        }
+    }
+}

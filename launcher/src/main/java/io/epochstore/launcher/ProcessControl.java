@@ -1,0 +1,195 @@
+package io.epochstore.launcher;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Starts and signals the operating system's processes for the entries of a manifest. Linux only. */
+final class ProcessControl {
+    private static final String MAIN_CLASS = "io.epochstore.cli.Main";
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final int LOG_TAIL_LINE_COUNT = 10;
+
+    private final Path directory;
+
+    ProcessControl(Path directory) {
+        this.directory = directory;
+    }
+
+    Path getLogFile(String name) {
+        return directory.resolve("logs").resolve(name + ".log");
+    }
+
+    /** Starts the process in its own session, so that it outlives this one and its terminal. Returns its PID. */
+    long startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        if (options.cpuList() != null) {
+            command.addAll(List.of("taskset", "-c", options.cpuList()));
+        }
+        if (options.firstGroupId() != null) {
+            command.addAll(List.of("setpriv", "--keep-groups", "--regid", String.valueOf(getGroupId(entry, options))));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(formatMarker(entry));
+        command.addAll(listJvmOptions(entry, options));
+        command.add(MAIN_CLASS);
+        command.addAll(arguments);
+        Path logFile = getLogFile(entry.name());
+        var builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        try {
+            Files.createDirectories(directory.resolve("logs"));
+            return builder.start().pid();
+        } catch (IOException e) {
+            throw new LauncherException("cannot start " + entry.name(), e);
+        }
+    }
+
+    static int getGroupId(ProcessEntry entry, ProcessOptions options) {
+        return Objects.requireNonNull(options.firstGroupId())
+                + entry.toEndpoint().port();
+    }
+
+    /** Returns the running process of {@code entry}. A process that has only reused its PID is never returned. */
+    Optional<ProcessHandle> findProcess(ProcessEntry entry) {
+        return ProcessHandle.of(entry.pid()).filter(handle -> {
+            String commandLine = readProcFile(handle, "cmdline");
+            // The command line is empty for a moment during exec, and for good once the process exits.
+            while (commandLine.isEmpty() && isOwnChild(handle) && !hasExited(handle)) {
+                Polling.sleep(Duration.ofMillis(1));
+                commandLine = readProcFile(handle, "cmdline");
+            }
+            return commandLine.contains("\0" + formatMarker(entry) + "\0");
+        });
+    }
+
+    /** Sends a signal such as {@code STOP}, or throws {@link LauncherException} if the process is not running. */
+    void sendSignal(ProcessEntry entry, String signal) {
+        long pid = findProcess(entry)
+                .orElseThrow(() -> new LauncherException(entry.name() + " is not running"))
+                .pid();
+        SystemCommands.runCommand(List.of("sh", "-c", "kill -s %s %d".formatted(signal, pid)));
+    }
+
+    /** Sends SIGKILL to those of {@code entries} that run, and waits until they have released their files and ports. */
+    void killProcesses(List<? extends ProcessEntry> entries) {
+        List<ProcessHandle> handles = listRunning(entries);
+        handles.forEach(ProcessHandle::destroyForcibly);
+        waitForExit(handles, EXIT_TIMEOUT);
+    }
+
+    /** Sends SIGTERM, and SIGKILL to the processes that still run after {@code gracePeriod}. */
+    void stopProcesses(List<? extends ProcessEntry> entries, Duration gracePeriod) {
+        List<ProcessHandle> handles = listRunning(entries);
+        for (ProcessHandle handle : handles) {
+            boolean isPaused = readProcFile(handle, "status").contains("State:\tT");
+            handle.destroy();
+            if (isPaused) {
+                SystemCommands.runCommand(List.of("sh", "-c", "kill -s CONT " + handle.pid()));
+            }
+        }
+        try {
+            waitForExit(handles, gracePeriod);
+        } catch (WaitTimeoutException e) {
+            killProcesses(entries);
+        }
+    }
+
+    /** Throws {@link LauncherException}, with the end of the log, if the process has exited. */
+    void checkRunning(ProcessEntry entry) {
+        if (findProcess(entry).isEmpty()) {
+            throw new LauncherException("%s has exited; the end of %s is:%n%s"
+                    .formatted(entry.name(), getLogFile(entry.name()), readLogTail(entry.name())));
+        }
+    }
+
+    private String readLogTail(String name) {
+        try {
+            List<String> lines = new String(Files.readAllBytes(getLogFile(name)), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+
+    private List<ProcessHandle> listRunning(List<? extends ProcessEntry> entries) {
+        return entries.stream().flatMap(entry -> findProcess(entry).stream()).toList();
+    }
+
+    private static void waitForExit(List<ProcessHandle> handles, Duration timeout) {
+        Polling.waitUntil(
+                "the exit of processes " + handles,
+                timeout,
+                () -> handles.stream().allMatch(ProcessControl::hasExited));
+    }
+
+    /** A zombie counts once its last thread has ended, since a container's init process may never reap it. */
+    private static boolean hasExited(ProcessHandle handle) {
+        String status = readProcFile(handle, "status");
+        return !handle.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    }
+
+    private static boolean isOwnChild(ProcessHandle handle) {
+        return handle.parent().equals(Optional.of(ProcessHandle.current()));
+    }
+
+    /** Returns the content of {@code /proc/PID/fileName}, or an empty string if the process is gone. */
+    private static String readProcFile(ProcessHandle handle, String fileName) {
+        try {
+            return new String(Files.readAllBytes(Path.of("/proc/" + handle.pid(), fileName)), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
+    private String formatMarker(ProcessEntry entry) {
+        return "-Depochstore.process=" + directory.resolve(entry.name());
+    }
+
+    private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
+        List<String> jvmOptions = new ArrayList<>();
+        try (InputStream stream =
+                Objects.requireNonNull(ProcessControl.class.getResourceAsStream("server-jvm.options"))) {
+            new String(stream.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(jvmOptions::add);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (options.heapSize() != null) {
+            jvmOptions.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+            jvmOptions.add("-Xmx" + options.heapSize());
+        }
+        Arrays.stream(System.getenv()
+                        .getOrDefault("EPOCHSTORE_JAVA_OPTIONS", "")
+                        .split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(jvmOptions::add);
+        options.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{name}", entry.name())));
+        return jvmOptions;
+    }
+
+    private static String getAbsoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(element -> Path.of(element).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

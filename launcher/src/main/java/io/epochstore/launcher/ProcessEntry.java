@@ -1,0 +1,54 @@
+package io.epochstore.launcher;
+
+import io.epochstore.core.runtime.Endpoint;
+import java.net.URI;
+import java.util.List;
+
+/** One process of a local cluster, as the manifest records it. */
+public sealed interface ProcessEntry {
+    String name();
+
+    /** Returns the ID that the process had when it was last started, or 0. */
+    long pid();
+
+    String dataDir();
+
+    /** Returns {@code HOST:PORT} of the binary protocol. */
+    String rpcAddress();
+
+    /** Returns the ports on which it listens. */
+    List<Integer> listPorts();
+
+    default Endpoint toEndpoint() {
+        return Endpoint.parse(name() + "=" + rpcAddress());
+    }
+
+    /** A ledger member. */
+    record Ledger(String name, long pid, URI adminUrl, String rpcAddress, String raftAddress, String dataDir)
+            implements ProcessEntry {
+        @Override
+        public List<Integer> listPorts() {
+            return List.of(
+                    adminUrl.getPort(),
+                    toEndpoint().port(),
+                    Endpoint.parse(raftAddress).port());
+        }
+
+        Ledger withPid(long newPid) {
+            return new Ledger(name, newPid, adminUrl, rpcAddress, raftAddress, dataDir);
+        }
+    }
+
+    /** A storage node. */
+    record Node(String name, String rack, long pid, URI httpUrl, String rpcAddress, String dataDir)
+            implements ProcessEntry {
+        @Override
+        public List<Integer> listPorts() {
+            return List.of(httpUrl.getPort(), toEndpoint().port());
+        }
+
+        Node withPid(long newPid) {
+            return new Node(name, rack, newPid, httpUrl, rpcAddress, dataDir);
+        }
+    }
+}

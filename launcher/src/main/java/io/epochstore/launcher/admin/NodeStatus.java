@@ -1,0 +1,17 @@
+package io.epochstore.launcher.admin;
+
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
+import org.jspecify.annotations.Nullable;
+
+/** The main fields of an element of {@code GET /v1/nodes}. */
+public record NodeStatus(
+        String name,
+        String rack,
+        NodeState state,
+        NodeHealth health,
+        boolean suspected,
+        boolean safeToStop,
+        @Nullable Long lastHeartbeatEpoch,
+        long blobCount,
+        long usedBytes) {}
