@@ -1,0 +1,131 @@
+package io.epochstore.testkit;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The network between simulated processes, with its faults. Links are identified by the names of their endpoints. */
+public final class SimulatedNetwork {
+    /** Selects messages to drop. A message is a {@link Request}, a {@link Response} or the bytes of a datagram. */
+    public interface MessageFilter {
+        boolean isDropped(Endpoint source, Endpoint target, Object message);
+    }
+
+    private record Address(String host, int port) {}
+
+    private record Link(String sourceName, String targetName) {}
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Map<Address, SimulatedTransport> transports = new HashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<String> isolatedNames = new HashSet<>();
+    private final List<NetworkObserver> observers = new ArrayList<>();
+    private NetworkConditions conditions = NetworkConditions.RELIABLE;
+    private MessageFilter filter = (source, target, message) -> false;
+    private boolean isEncodingEnabled;
+
+    public SimulatedNetwork(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.random = scheduler.splitRandom();
+    }
+
+    /**
+     * Connects a process, which replaces an earlier one at the same host and port. Once {@code loop} is killed, requests
+     * to the address fail with {@code UNREACHABLE}; to model a silent machine, {@link #isolate} it as well.
+     */
+    public SimulatedTransport attach(Endpoint endpoint, SimulatedLoop loop) {
+        SimulatedTransport transport = new SimulatedTransport(this, endpoint, loop);
+        transports.put(new Address(endpoint.host(), endpoint.port()), transport);
+        return transport;
+    }
+
+    public void setConditions(NetworkConditions newConditions) {
+        conditions = newConditions;
+    }
+
+    public void setMessageFilter(MessageFilter newFilter) {
+        filter = newFilter;
+    }
+
+    /** Sets whether requests and responses pass through their codecs, which is slower and checks the wire format. */
+    public void setEncodingEnabled(boolean isEnabled) {
+        isEncodingEnabled = isEnabled;
+    }
+
+    public void addObserver(NetworkObserver observer) {
+        observers.add(observer);
+    }
+
+    /** Drops what {@code source} sends to {@code target} from now on, responses included. */
+    public void blockLink(Endpoint source, Endpoint target) {
+        blockedLinks.add(new Link(source.name(), target.name()));
+    }
+
+    /** Blocks both directions between every member of {@code side} and every member of {@code otherSide}. */
+    public void partition(Collection<Endpoint> side, Collection<Endpoint> otherSide) {
+        partitionOneWay(side, otherSide);
+        partitionOneWay(otherSide, side);
+    }
+
+    public void partitionOneWay(Collection<Endpoint> sources, Collection<Endpoint> targets) {
+        sources.forEach(source -> targets.forEach(target -> blockLink(source, target)));
+    }
+
+    /** Removes all blocked links. Isolated endpoints stay isolated. */
+    public void healPartitions() {
+        blockedLinks.clear();
+    }
+
+    /** Silently drops all traffic from and to {@code endpoint} until {@link #reconnect}. */
+    public void isolate(Endpoint endpoint) {
+        isolatedNames.add(endpoint.name());
+    }
+
+    public void reconnect(Endpoint endpoint) {
+        isolatedNames.remove(endpoint.name());
+    }
+
+    /** Whether no partition or isolation drops what {@code source} sends to {@code target}. */
+    public boolean isLinkOpen(Endpoint source, Endpoint target) {
+        return !isolatedNames.contains(source.name())
+                && !isolatedNames.contains(target.name())
+                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source.name(), target.name())));
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    List<NetworkObserver> listObservers() {
+        return observers;
+    }
+
+    /** Returns the newest process at the address of {@code target}, whatever its name and even if it was killed. */
+    @Nullable
+    SimulatedTransport findTransport(Endpoint target) {
+        return transports.get(new Address(target.host(), target.port()));
+    }
+
+    <T> T copyMessage(Codec<T> codec, T message) {
+        return isEncodingEnabled ? codec.decode(codec.encode(message)) : message;
+    }
+
+    /** Runs {@code delivery} once for each copy of {@code message} that arrives, on {@code targetLoop} if given. */
+    void transmit(
+            Endpoint source, Endpoint target, Object message, @Nullable SimulatedLoop targetLoop, Runnable delivery) {
+        if (isLinkOpen(source, target) && !filter.isDropped(source, target, message)) {
+            for (int remaining = conditions.drawCopyCount(random); remaining > 0; remaining--) {
+                scheduler.enqueue(conditions.drawLatencyNanos(random), targetLoop, delivery);
+            }
+        }
+    }
+}
