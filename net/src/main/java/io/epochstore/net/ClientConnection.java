@@ -1,0 +1,245 @@
+package io.epochstore.net;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.net.security.ClientCredentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** The requesting end of one TCP connection. It accepts requests while it connects, and is never reopened. */
+final class ClientConnection extends FramedConnection {
+    static final long MAX_UNSENT_BYTES = 32 << 20;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** How long a connection may stay silent after a request has timed out. TCP would wait for minutes. */
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final NettyTransport transport;
+    private final Endpoint target;
+    private final PendingRequests pendingRequests = new PendingRequests();
+
+    /** How long requests fail without a new attempt after this connection closes; 0 once it is established. */
+    private long backoffNanos;
+
+    private long lastRequestNanos;
+    private long firstTimeoutNanos;
+    private boolean isSilent;
+    private long closeNanos;
+    private @Nullable Failure closeFailure;
+
+    ClientConnection(
+            NettyEventLoop loop, NettyTransport transport, Endpoint target, @Nullable ClientConnection predecessor) {
+        super(loop);
+        this.transport = transport;
+        this.target = target;
+        backoffNanos = Math.clamp(
+                predecessor == null ? 0 : 2 * predecessor.backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    }
+
+    void connect(@Nullable UUID clusterId, @Nullable ClientCredentials credentials) {
+        var hello = new Handshake.Hello(clusterId, target.name(), credentials == null ? "" : credentials.getToken());
+        if (writeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC, hello, Handshake.MAX_FRAME_BYTES)) {
+            loop.resolveAddress(target, address -> openSocket(address, credentials));
+        } else {
+            close(ErrorCode.TOO_LARGE, "the token and name exceed %d bytes".formatted(Handshake.MAX_FRAME_BYTES));
+        }
+    }
+
+    /** Whether the connection has closed and its backoff has passed. */
+    boolean isReplaceable(long nowNanos) {
+        return isClosed() && nowNanos - closeNanos >= backoffNanos;
+    }
+
+    /** Whether the connection closed so long ago that its backoff can be forgotten. */
+    boolean isExpired(long nowNanos) {
+        return isClosed() && nowNanos - closeNanos >= 2 * MAX_BACKOFF_NANOS;
+    }
+
+    /** Queues a request and returns null, or returns why it cannot be sent. */
+    @Nullable
+    Failure sendRequest(Request request, long nowNanos, long timeoutNanos, Consumer<Response> handler) {
+        if (closeFailure != null) {
+            return closeFailure;
+        }
+        if (pendingRequests.getCount() >= PendingRequests.MAX_COUNT || getUnsentByteCount() >= MAX_UNSENT_BYTES) {
+            return createFailure(
+                    ErrorCode.OVERLOADED,
+                    "the queue is full with pendingRequestCount=" + pendingRequests.getCount() + ", unsentBytes="
+                            + getUnsentByteCount());
+        }
+        lastRequestNanos = nowNanos;
+        long requestId = pendingRequests.addRequest(handler, nowNanos + timeoutNanos);
+        if (writeFrame(requestId, Request.CODEC, request, Limits.MAX_REQUEST_FRAME_BYTES)) {
+            return null;
+        }
+        pendingRequests.removeRequest(requestId);
+        return createFailure(
+                ErrorCode.TOO_LARGE, "the request exceeds %d bytes".formatted(Limits.MAX_REQUEST_FRAME_BYTES));
+    }
+
+    /** Fails the requests that are past their deadline, and closes the connection if it is silent or idle. */
+    void checkTimeouts(long nowNanos) {
+        List<Consumer<Response>> expired = pendingRequests.removeExpiredRequests(nowNanos);
+        if (!expired.isEmpty()) {
+            if (!isSilent) {
+                isSilent = true;
+                firstTimeoutNanos = nowNanos;
+            }
+            failRequests(expired, createFailure(ErrorCode.TIMEOUT, "no response within the timeout"));
+        }
+        if (isSilent && nowNanos - firstTimeoutNanos >= SILENCE_TIMEOUT_NANOS) {
+            close(ErrorCode.UNREACHABLE, "the connection is silent");
+        } else if (pendingRequests.getCount() == 0 && nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS) {
+            close(ErrorCode.UNREACHABLE, "the connection is idle");
+        }
+    }
+
+    void close(ErrorCode code, String message) {
+        if (closeFailure == null) {
+            Failure failure = createFailure(code, message);
+            closeFailure = failure;
+            closeNanos = loop.readNanos();
+            closeSocket();
+            failRequests(pendingRequests.removeAllRequests(), failure);
+        }
+    }
+
+    @Override
+    int getMaxInputFrameBytes() {
+        return isEstablished() ? Limits.MAX_RESPONSE_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        isSilent = false;
+        super.channelRead(context, message);
+    }
+
+    @Override
+    void handleFrame(long requestId, ByteBuf body) {
+        if (requestId == Handshake.FRAME_ID || !isEstablished()) {
+            handleStatus(body);
+            return;
+        }
+        Response response = decodeBody(Response.CODEC, body);
+        if (response != null) {
+            Consumer<Response> handler = pendingRequests.removeRequest(requestId);
+            if (handler != null) {
+                deliverResponse(handler, response);
+            }
+        }
+    }
+
+    @Override
+    void handleProtocolError(Failure failure) {
+        close(ErrorCode.UNREACHABLE, failure.message());
+    }
+
+    @Override
+    void handleDisconnect(@Nullable Throwable cause) {
+        switch (cause) {
+            case null -> close(ErrorCode.UNREACHABLE, "the server closed the connection");
+            case SslHandshakeTimeoutException _ -> close(ErrorCode.UNREACHABLE, "the TLS handshake timed out");
+            case SSLHandshakeException e ->
+                close(ErrorCode.UNAUTHORIZED, "the TLS handshake failed: " + e.getMessage());
+            case NotSslRecordException _ -> close(ErrorCode.UNAUTHORIZED, "the server does not use TLS");
+            default -> close(ErrorCode.UNREACHABLE, String.valueOf(cause.getMessage()));
+        }
+    }
+
+    private boolean isEstablished() {
+        return backoffNanos == 0;
+    }
+
+    private void handleStatus(ByteBuf body) {
+        Handshake.Status status = decodeBody(Handshake.STATUS_CODEC, body);
+        if (status == null) {
+            return;
+        }
+        Failure failure = status.failure();
+        if (failure != null) {
+            close(failure.code(), failure.message());
+            return;
+        }
+        UUID expectedClusterId = transport.pinClusterId(status.clusterId());
+        if (expectedClusterId.equals(status.clusterId())) {
+            backoffNanos = 0;
+        } else {
+            close(ErrorCode.WRONG_TARGET, "clusterId=%s, expected %s".formatted(status.clusterId(), expectedClusterId));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void openSocket(InetSocketAddress address, @Nullable ClientCredentials credentials) {
+        if (address.isUnresolved()) {
+            close(ErrorCode.UNREACHABLE, "cannot resolve the host name");
+        }
+        if (isClosed()) {
+            return;
+        }
+        new Bootstrap()
+                .group(loop.getNettyLoop())
+                .channel(NettyEventLoop.getSocketChannelType())
+                .disableResolver()
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (credentials != null) {
+                            channel.pipeline()
+                                    .addLast(credentials
+                                            .getSslContext()
+                                            .newHandler(channel.alloc(), target.host(), target.port()));
+                        }
+                        channel.pipeline().addLast(ClientConnection.this);
+                    }
+                })
+                .localAddress(transport.getLocalAddress())
+                .connect(address)
+                .addListener(future -> {
+                    if (!future.isSuccess()) {
+                        handleDisconnect(future.cause());
+                    }
+                });
+    }
+
+    private void failRequests(List<Consumer<Response>> handlers, Failure failure) {
+        handlers.forEach(handler -> deliverResponse(handler, failure));
+    }
+
+    private void deliverResponse(Consumer<Response> handler, Response response) {
+        try {
+            handler.accept(response);
+        } catch (Throwable e) {
+            loop.reportUncaughtException(e);
+        }
+    }
+
+    private Failure createFailure(ErrorCode code, String message) {
+        return new Failure(code, target + ": " + message);
+    }
+}

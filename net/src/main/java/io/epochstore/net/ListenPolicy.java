@@ -1,0 +1,44 @@
+package io.epochstore.net;
+
+import io.epochstore.net.security.Credentials;
+import io.netty.bootstrap.AbstractBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** The check that every listening socket passes: nothing is exposed beyond loopback without credentials. */
+public final class ListenPolicy {
+    private ListenPolicy() {}
+
+    /** Returns the address to bind, or throws {@link IllegalArgumentException}. May block on a host name lookup. */
+    public static InetSocketAddress resolveAddress(
+            String host, int port, @Nullable Credentials credentials, boolean isInsecureAllowed) {
+        InetSocketAddress address = new InetSocketAddress(host, port);
+        if (address.isUnresolved()) {
+            throw new IllegalArgumentException("cannot resolve the listen address host=" + host);
+        }
+        if (!address.getAddress().isLoopbackAddress() && credentials == null && !isInsecureAllowed) {
+            throw new IllegalArgumentException(
+                    "refusing to listen on host=%s without credentials; configure credentials, listen on a loopback address, or set the insecure flag"
+                            .formatted(host));
+        }
+        return address;
+    }
+
+    /** Binds {@code address} and waits for the result, so it must be called off the loop. */
+    public static Channel bindChannel(AbstractBootstrap<?, ?> bootstrap, InetSocketAddress address) {
+        ChannelFuture future = bootstrap.bind(address).awaitUninterruptibly();
+        if (!future.isSuccess()) {
+            String message = "cannot listen on %s:%d: %s"
+                    .formatted(
+                            address.getHostString(),
+                            address.getPort(),
+                            future.cause().getMessage());
+            throw new UncheckedIOException(message, new IOException(future.cause()));
+        }
+        return future.channel();
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochstore.net;
+
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.net.security.Credentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link DatagramTransport} on a UDP socket. Datagrams of other clusters and forged ones are dropped. */
+@SuppressWarnings("FutureReturnValueIgnored") // Datagrams are unreliable by contract.
+public final class NettyDatagramTransport implements DatagramTransport, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyDatagramTransport.class);
+
+    /** Bounds the datagrams that wait for a slow host name lookup. */
+    private static final int MAX_UNRESOLVED_DATAGRAMS = 1024;
+
+    private final NettyEventLoop loop;
+    private final DatagramEnvelope envelope;
+    private final Channel channel;
+    private Consumer<byte[]> receiver = _ -> {};
+    private int unresolvedDatagramCount;
+
+    private NettyDatagramTransport(NettyEventLoop loop, ServerConfig config) {
+        this.loop = loop;
+        Credentials credentials = config.credentials();
+        envelope = new DatagramEnvelope(config.clusterId(), credentials == null ? null : credentials.getDatagramKey());
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop.getNettyLoop())
+                .channel(NettyEventLoop.getDatagramChannelType())
+                .handler(new PacketHandler());
+        channel = ListenPolicy.bindChannel(bootstrap, config.resolveAddress());
+    }
+
+    /** Binds the UDP port, with the same conditions as {@link RpcServer#start}. */
+    public static NettyDatagramTransport start(NettyEventLoop loop, ServerConfig config) {
+        return new NettyDatagramTransport(loop, config);
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) channel.localAddress()).getPort();
+    }
+
+    @Override
+    public void sendDatagram(Endpoint target, byte[] payload) {
+        if (payload.length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "payload has %d bytes, limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
+        }
+        if (unresolvedDatagramCount >= MAX_UNRESOLVED_DATAGRAMS) {
+            return;
+        }
+        byte[] datagram = envelope.wrapPayload(payload);
+        unresolvedDatagramCount++;
+        loop.resolveAddress(target, address -> {
+            unresolvedDatagramCount--;
+            if (!address.isUnresolved() && channel.isWritable()) {
+                channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
+            }
+        });
+    }
+
+    @Override
+    public void setReceiver(Consumer<byte[]> receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void close() {
+        if (channel.isOpen()) {
+            channel.close();
+        }
+    }
+
+    private final class PacketHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+            byte[] payload = envelope.unwrapPayload(ByteBufUtil.getBytes(packet.content()));
+            if (payload != null) {
+                loop.runGuarded(() -> receiver.accept(payload));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.debug("the datagram socket reported an error", cause);
+        }
+    }
+}

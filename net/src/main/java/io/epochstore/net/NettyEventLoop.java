@@ -1,0 +1,191 @@
+package io.epochstore.net;
+
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An {@link EventLoop} on one Netty thread, which is a daemon. It uses epoll where the native library loads, and NIO
+ * elsewhere. Timers have sub-millisecond resolution with epoll. Tasks that arrive after {@link #close} are dropped.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
+    private static final int WORKER_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+    private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final long THREAD_KEEP_ALIVE_SECONDS = 30;
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final IoEventLoopGroup group;
+    private final io.netty.channel.EventLoop nettyLoop;
+    private final ExecutorService workers;
+    private final ExecutorService resolvers;
+    private final Consumer<Throwable> uncaughtExceptionHandler;
+    private final RandomGenerator random =
+            new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+
+    /**
+     * Creates a loop.
+     *
+     * @param uncaughtExceptionHandler receives whatever a task, timer, offloaded work or message handler throws. That is
+     *     a programmer error, so a server logs it and halts.
+     */
+    public NettyEventLoop(String threadName, Consumer<Throwable> uncaughtExceptionHandler) {
+        this.uncaughtExceptionHandler = uncaughtExceptionHandler;
+        group = new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        nettyLoop = group.next();
+        workers = createPool(threadName + "-worker", WORKER_THREAD_COUNT);
+        resolvers = createPool(threadName + "-resolver", RESOLVER_THREAD_COUNT);
+    }
+
+    public static Class<? extends ServerSocketChannel> getServerChannelType() {
+        return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    public static Class<? extends SocketChannel> getSocketChannelType() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    static Class<? extends DatagramChannel> getDatagramChannelType() {
+        return Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class;
+    }
+
+    /** Returns the Netty loop, so that other channels can share this thread. */
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    public boolean isInLoop() {
+        return nettyLoop.inEventLoop();
+    }
+
+    /** Runs {@code task} on the calling thread, and passes what it throws to the uncaught exception handler. */
+    public void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable e) {
+            reportUncaughtException(e);
+        }
+    }
+
+    public void reportUncaughtException(Throwable exception) {
+        uncaughtExceptionHandler.accept(exception);
+    }
+
+    @Override
+    public long readNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long readWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        submitTask(nettyLoop, task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        if (nettyLoop.isShuttingDown()) {
+            return () -> {};
+        }
+        Future<?> future = nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> callback) {
+        offloadTo(workers, work, callback);
+    }
+
+    /** Passes the address of {@code endpoint} to {@code callback} on the loop. It is unresolved if the lookup failed. */
+    void resolveAddress(Endpoint endpoint, Consumer<InetSocketAddress> callback) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
+        if (literal != null) {
+            execute(() -> callback.accept(new InetSocketAddress(literal, endpoint.port())));
+        } else {
+            offloadTo(resolvers, () -> new InetSocketAddress(endpoint.host(), endpoint.port()), callback);
+        }
+    }
+
+    /** Closes the loop's channels and stops its threads. Waits for that unless it is called on the loop. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void close() {
+        group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (!isInLoop()) {
+            group.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+        workers.shutdown();
+        resolvers.shutdown();
+    }
+
+    private <T> void offloadTo(Executor executor, Supplier<T> work, Consumer<T> callback) {
+        submitTask(executor, () -> {
+            T result = work.get();
+            execute(() -> callback.accept(result));
+        });
+    }
+
+    private void submitTask(Executor executor, Runnable task) {
+        try {
+            executor.execute(() -> runGuarded(task));
+        } catch (RejectedExecutionException e) {
+            LOG.debug("dropped a task because the event loop is closed", e);
+        }
+    }
+
+    private static ExecutorService createPool(String threadName, int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                THREAD_KEEP_ALIVE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(threadName, true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,111 @@
+package io.epochstore.net;
+
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.net.security.ClientCredentials;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Transport} with one lazily opened TCP connection for each endpoint and lane. It may be created on any thread
+ * and is then confined to its loop, whose closing closes the connections.
+ *
+ * <p>A refused handshake fails the connection's requests with {@code WRONG_TARGET} or {@code UNAUTHORIZED}.
+ */
+public final class NettyTransport implements Transport {
+    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private final NettyEventLoop loop;
+    private final @Nullable ClientCredentials credentials;
+    private final Map<Endpoint, ClientConnection> interactiveConnections = new HashMap<>();
+    private final Map<Endpoint, ClientConnection> bulkConnections = new HashMap<>();
+    private final @Nullable InetSocketAddress localAddress;
+    private @Nullable UUID clusterId;
+    private boolean isSweepScheduled;
+
+    /**
+     * Creates a transport.
+     *
+     * @param clusterId null to accept the cluster of the first server that answers, and no other afterwards
+     * @param credentials null for plain text
+     */
+    public NettyTransport(NettyEventLoop loop, @Nullable UUID clusterId, @Nullable ClientCredentials credentials) {
+        this(loop, clusterId, credentials, null);
+    }
+
+    /** Creates a transport whose connections originate from {@code localAddress}, unless that is null. */
+    public NettyTransport(
+            NettyEventLoop loop,
+            @Nullable UUID clusterId,
+            @Nullable ClientCredentials credentials,
+            @Nullable InetAddress localAddress) {
+        this.localAddress = localAddress == null ? null : new InetSocketAddress(localAddress, 0);
+        this.loop = loop;
+        this.clusterId = clusterId;
+        this.credentials = credentials;
+    }
+
+    @Override
+    public void sendRequest(
+            Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+        long nowNanos = loop.readNanos();
+        Map<Endpoint, ClientConnection> connections = lane == Lane.BULK ? bulkConnections : interactiveConnections;
+        ClientConnection connection = connections.get(target);
+        if (connection == null || connection.isReplaceable(nowNanos)) {
+            connection = new ClientConnection(loop, this, target, connection);
+            connections.put(target, connection);
+            connection.connect(clusterId, credentials);
+            scheduleSweep();
+        }
+        Failure failure = connection.sendRequest(request, nowNanos, timeoutNanos, handler);
+        if (failure != null) {
+            loop.execute(() -> handler.accept(failure));
+        }
+    }
+
+    /** Adopts {@code serverClusterId} if no cluster ID is known yet, and returns the one that servers must have. */
+    UUID pinClusterId(UUID serverClusterId) {
+        if (clusterId == null) {
+            clusterId = serverClusterId;
+        }
+        return clusterId;
+    }
+
+    @Nullable
+    InetSocketAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    private void scheduleSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepConnections);
+        }
+    }
+
+    /** One periodic pass replaces a timer for each request. */
+    private void sweepConnections() {
+        isSweepScheduled = false;
+        long nowNanos = loop.readNanos();
+        for (Map<Endpoint, ClientConnection> connections : List.of(interactiveConnections, bulkConnections)) {
+            connections.values().removeIf(connection -> connection.isExpired(nowNanos));
+            // A copy, because the handlers of expired requests may open connections.
+            new ArrayList<>(connections.values()).forEach(connection -> connection.checkTimeouts(nowNanos));
+            if (!connections.isEmpty()) {
+                scheduleSweep();
+            }
+        }
+    }
+}

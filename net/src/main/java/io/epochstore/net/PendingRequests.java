@@ -1,0 +1,105 @@
+package io.epochstore.net;
+
+import io.epochstore.core.message.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered requests of one connection, in parallel arrays so that a request allocates nothing.
+ *
+ * <p>A request ID is a sequence number above a slot index. IDs never repeat, so the late response to a request that has
+ * timed out cannot be mistaken for the response to the slot's next request.
+ */
+final class PendingRequests {
+    private static final int SLOT_BITS = 14;
+    static final int MAX_COUNT = 1 << SLOT_BITS;
+    private static final int INITIAL_CAPACITY = 8;
+
+    private final List<@Nullable Consumer<Response>> handlers = new ArrayList<>();
+    private long[] requestIds = new long[INITIAL_CAPACITY];
+    private long[] deadlinesNanos = new long[INITIAL_CAPACITY];
+    private int[] freeSlots = new int[INITIAL_CAPACITY];
+    private int freeSlotCount;
+    private long sequence;
+
+    /** No pending request has an earlier deadline. */
+    private long earliestDeadlineNanos;
+
+    int getCount() {
+        return handlers.size() - freeSlotCount;
+    }
+
+    /** Returns the request's ID, which is positive. The count must be below {@link #MAX_COUNT}. */
+    long addRequest(Consumer<Response> handler, long deadlineNanos) {
+        if (getCount() == 0 || deadlineNanos - earliestDeadlineNanos < 0) {
+            earliestDeadlineNanos = deadlineNanos;
+        }
+        int slot = freeSlotCount > 0 ? freeSlots[--freeSlotCount] : appendSlot();
+        handlers.set(slot, handler);
+        deadlinesNanos[slot] = deadlineNanos;
+        requestIds[slot] = (++sequence << SLOT_BITS) | slot;
+        return requestIds[slot];
+    }
+
+    /** Returns the request's handler, or null if it is not pending. */
+    @Nullable
+    Consumer<Response> removeRequest(long requestId) {
+        int slot = (int) (requestId & (MAX_COUNT - 1));
+        if (slot >= handlers.size() || requestIds[slot] != requestId) {
+            return null;
+        }
+        Consumer<Response> handler = handlers.set(slot, null);
+        if (handler != null) {
+            freeSlots[freeSlotCount++] = slot;
+        }
+        return handler;
+    }
+
+    List<Consumer<Response>> removeExpiredRequests(long nowNanos) {
+        if (getCount() == 0 || nowNanos - earliestDeadlineNanos < 0) {
+            return List.of();
+        }
+        List<Consumer<Response>> expired = new ArrayList<>();
+        long minRemainingNanos = Long.MAX_VALUE / 2;
+        for (int slot = 0; slot < handlers.size(); slot++) {
+            if (handlers.get(slot) == null) {
+                continue;
+            }
+            long remainingNanos = deadlinesNanos[slot] - nowNanos;
+            if (remainingNanos <= 0) {
+                expired.add(Objects.requireNonNull(removeRequest(requestIds[slot])));
+            } else {
+                minRemainingNanos = Math.min(minRemainingNanos, remainingNanos);
+            }
+        }
+        earliestDeadlineNanos = nowNanos + minRemainingNanos;
+        return expired;
+    }
+
+    List<Consumer<Response>> removeAllRequests() {
+        List<Consumer<Response>> removed = new ArrayList<>();
+        for (Consumer<Response> handler : handlers) {
+            if (handler != null) {
+                removed.add(handler);
+            }
+        }
+        handlers.clear();
+        freeSlotCount = 0;
+        return removed;
+    }
+
+    private int appendSlot() {
+        int slot = handlers.size();
+        handlers.add(null);
+        if (slot == requestIds.length) {
+            requestIds = Arrays.copyOf(requestIds, 2 * slot);
+            deadlinesNanos = Arrays.copyOf(deadlinesNanos, 2 * slot);
+            freeSlots = Arrays.copyOf(freeSlots, 2 * slot);
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,247 @@
+package io.epochstore.net;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Request.Ping;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.net.security.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.SslHandler;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering end of one TCP connection: handshake, authorization and back-pressure. */
+final class ServerConnection extends FramedConnection {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+
+    /** The socket is not read while requests in progress and unsent responses take this much memory. */
+    static final long MAX_CONNECTION_BYTES = 16 << 20;
+
+    /** What a connection may use even when the server as a whole is past its soft limit. */
+    private static final long RESERVED_CONNECTION_BYTES = 64 << 10;
+
+    /** Charged for every request, so that the limits bound the number of small requests too. */
+    private static final int REQUEST_OVERHEAD_BYTES = 2048;
+
+    private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Longer than a client's, so that the client closes first and never sends into a closed socket. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+
+    /** Applies to a client that leaves a frame incomplete or a response unread while the server is short of memory. */
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Closing with unread input would reset the connection, and could discard the error before the client reads it. */
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final Set<Role> PEER_ROLES = Role.PEER.getImpliedRoles();
+
+    private final RpcServer server;
+    private final ServerConfig config;
+    private final RequestHandler handler;
+    private final @Nullable SslHandler sslHandler;
+
+    /** Empty until the handshake has succeeded. */
+    private Set<Role> roles = Set.of();
+
+    /** Null unless the roles come from a token. */
+    private @Nullable String token;
+
+    private long inProgressByteCount;
+    private boolean hasProgressed;
+    private long lastProgressNanos;
+
+    ServerConnection(
+            NettyEventLoop loop,
+            RpcServer server,
+            ServerConfig config,
+            RequestHandler handler,
+            @Nullable SslHandler sslHandler) {
+        super(loop);
+        this.server = server;
+        this.config = config;
+        this.handler = handler;
+        this.sslHandler = sslHandler;
+        lastProgressNanos = loop.readNanos();
+    }
+
+    /** Closes the connection if it makes no progress, and applies changes of the token's roles. */
+    void checkConnection(long nowNanos, boolean isMemoryLow) {
+        if (hasProgressed) {
+            hasProgressed = false;
+            lastProgressNanos = nowNanos;
+        }
+        if (inProgressByteCount == 0 && nowNanos - lastProgressNanos >= getProgressTimeoutNanos(isMemoryLow)) {
+            closeSocket();
+        } else if (token != null) {
+            authorizeToken(token);
+        }
+    }
+
+    private long getProgressTimeoutNanos(boolean isMemoryLow) {
+        if (isMemoryLow && getUnsentByteCount() + getUnparsedByteCount() > 0) {
+            return STALL_TIMEOUT_NANOS;
+        }
+        return roles.isEmpty() ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+    }
+
+    @Override
+    int getMaxInputFrameBytes() {
+        return roles.isEmpty() ? Handshake.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
+    }
+
+    @Override
+    boolean isInputPaused() {
+        long usedBytes = inProgressByteCount + getUnsentByteCount();
+        return usedBytes >= (server.isPastSoftLimit() ? RESERVED_CONNECTION_BYTES : MAX_CONNECTION_BYTES);
+    }
+
+    @Override
+    void handleUnsentBytesChange(long byteCountChange) {
+        server.addUsedBytes(byteCountChange);
+        if (byteCountChange < 0) {
+            hasProgressed = true;
+            parseFrames();
+        }
+    }
+
+    @Override
+    void handleFrame(long requestId, ByteBuf body) {
+        hasProgressed = true;
+        if (roles.isEmpty()) {
+            handleHello(body);
+            return;
+        }
+        int bodyBytes = body.readableBytes();
+        Request request = decodeBody(Request.CODEC, body);
+        if (request == null) {
+            return;
+        }
+        Role requiredRole = getRequiredRole(request);
+        if (!roles.contains(requiredRole)) {
+            String message = "%s needs role=%s".formatted(request.getClass().getSimpleName(), requiredRole.getKey());
+            writeResponse(requestId, new Failure(ErrorCode.UNAUTHORIZED, message));
+        } else if (server.isPastHardLimit()) {
+            writeResponse(
+                    requestId, new Failure(ErrorCode.OVERLOADED, config.name() + " has too many requests in progress"));
+        } else {
+            dispatchRequest(requestId, request, REQUEST_OVERHEAD_BYTES + bodyBytes + estimateResponseBytes(request));
+        }
+    }
+
+    @Override
+    void handleProtocolError(Failure failure) {
+        LOG.debug("closing a connection: {}", failure.message());
+        token = null;
+        writeStatus(failure);
+        discardInput();
+        loop.schedule(LINGER_NANOS, this::closeSocket);
+    }
+
+    @Override
+    void handleDisconnect(@Nullable Throwable cause) {
+        if (cause != null) {
+            LOG.debug("a connection failed", cause);
+        }
+        closeSocket();
+        server.removeConnection(this);
+    }
+
+    private void dispatchRequest(long requestId, Request request, int chargedBytes) {
+        addInProgressBytes(chargedBytes);
+        handler.handleRequest(request, response -> {
+            addInProgressBytes(-chargedBytes);
+            writeResponse(requestId, response);
+        });
+    }
+
+    private void addInProgressBytes(int byteCountChange) {
+        inProgressByteCount += byteCountChange;
+        server.addUsedBytes(byteCountChange);
+    }
+
+    private void writeResponse(long requestId, Response response) {
+        if (!writeFrame(requestId, Response.CODEC, response, Limits.MAX_RESPONSE_FRAME_BYTES)) {
+            String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
+            writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
+        }
+    }
+
+    private void writeStatus(@Nullable Failure failure) {
+        var status = new Handshake.Status(config.clusterId(), failure);
+        writeFrame(Handshake.FRAME_ID, Handshake.STATUS_CODEC, status, Handshake.MAX_FRAME_BYTES);
+    }
+
+    private void handleHello(ByteBuf body) {
+        Handshake.Hello hello = decodeBody(Handshake.HELLO_CODEC, body);
+        if (hello == null) {
+            return;
+        }
+        if (hello.clusterId() != null && !hello.clusterId().equals(config.clusterId())) {
+            String message =
+                    "the server has clusterId=%s, expected %s".formatted(config.clusterId(), hello.clusterId());
+            handleProtocolError(new Failure(ErrorCode.WRONG_TARGET, message));
+        } else if (!hello.targetName().equals(Endpoint.ANY_NAME)
+                && !hello.targetName().equals(config.name())) {
+            handleProtocolError(new Failure(ErrorCode.WRONG_TARGET, "the server has name=" + config.name()));
+        } else if (sslHandler == null || hasPeerCertificate(sslHandler)) {
+            roles = PEER_ROLES;
+            writeStatus(null);
+        } else if (authorizeToken(hello.token())) {
+            token = hello.token();
+            writeStatus(null);
+        }
+    }
+
+    /** Takes the token's roles, or ends the connection and returns false if it has none. */
+    private boolean authorizeToken(String clientToken) {
+        roles = Objects.requireNonNull(config.credentials()).getAuthorizer().getRoles(clientToken);
+        if (roles.isEmpty()) {
+            handleProtocolError(new Failure(ErrorCode.UNAUTHORIZED, "the token is missing or not valid"));
+        }
+        return !roles.isEmpty();
+    }
+
+    private static boolean hasPeerCertificate(SslHandler sslHandler) {
+        try {
+            return sslHandler.engine().getSession().getPeerCertificates().length > 0;
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
+    private static Role getRequiredRole(Request request) {
+        return switch (request) {
+            case ReadInline _, Read _, CheckDigests _, GetFreshEpoch _, GetMap _, Ping _ -> Role.READ;
+            case Put _, Commit _, StageChunk _ -> Role.WRITE;
+            case SyncRequest _, LedgerRequest _, Request.MemberCall _ -> Role.PEER;
+        };
+    }
+
+    /** A small request for a large response is charged for it in advance. */
+    private static int estimateResponseBytes(Request request) {
+        if (request instanceof Read read) {
+            return Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
+        }
+        return request instanceof SyncRequest.FetchBlobs ? Limits.CHUNK_BYTES : 0;
+    }
+}
