@@ -1,0 +1,49 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.NodeView;
+import io.epochstore.ledger.view.OperationView;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The typed form of the admin API. Methods are called on the member's event loop, and call back on it exactly once.
+ *
+ * <p>Changes and dry runs need the leader. Views work on any member and show what that member has applied.
+ */
+public interface LedgerAdmin {
+    /** A request that is unsafe succeeds with a view whose state is {@code REFUSED}. A dry run's view has ID 0. */
+    void submitOperation(OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationView>> callback);
+
+    void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationView>> callback);
+
+    /** Changes all of {@code values} or none, and returns the resulting settings. */
+    void changeSettings(
+            Map<String, String> values, String operator, String reason, Consumer<AdminResult<Settings>> callback);
+
+    /** Returns a state that includes every command committed before this call. Concurrent calls share one commit. */
+    void readFreshState(Consumer<AdminResult<LedgerState>> callback);
+
+    /** Returns the last applied state, for the settings, the recent history and the location of a blob. */
+    LedgerState getState();
+
+    void describeCluster(Consumer<ClusterView> callback);
+
+    void listNodes(Consumer<List<NodeView>> callback);
+
+    /** Lists the active and the recent operations, newest first. */
+    void listOperations(Consumer<List<OperationView>> callback);
+
+    void describeOperation(long operationId, Consumer<AdminResult<OperationView>> callback);
+
+    /**
+     * Selects up to {@code maxCount} nodes that can enter maintenance together now.
+     *
+     * @param candidateNames empty for all active nodes
+     */
+    void selectMaintenanceBatch(List<String> candidateNames, int maxCount, Consumer<List<String>> callback);
+}

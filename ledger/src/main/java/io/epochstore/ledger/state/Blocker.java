@@ -1,0 +1,43 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.Digest;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One reason why an operation is refused or cannot progress.
+ *
+ * @param nodes the names of the nodes that cause it
+ * @param partitionCount how many partitions it concerns
+ * @param partitions the first {@link #MAX_LISTED_PARTITIONS} of them
+ */
+public record Blocker(
+        Code code,
+        String message,
+        List<String> nodes,
+        int partitionCount,
+        List<Integer> partitions,
+        List<Digest> digests) {
+
+    public static final int MAX_LISTED_PARTITIONS = 32;
+
+    /** Stable names for scripts. Encoded by ordinal. */
+    public enum Code {
+        TOO_FEW_COPIES,
+        TOO_FEW_NODES,
+        NO_SPACE,
+        NODE_UNAVAILABLE,
+        /** A set has lost so many members that only their return or a declared loss lets it settle. */
+        NO_COVER,
+        BLOBS_UNAVAILABLE,
+        /** A loss cannot be declared for a node or digest that is not missing. */
+        NOT_LOST,
+        REPAIR_PAUSED,
+        SUPERSEDED
+    }
+
+    public static Blocker create(Code code, String message, Collection<String> nodes, List<Integer> partitions) {
+        List<Integer> listed = partitions.stream().limit(MAX_LISTED_PARTITIONS).toList();
+        return new Blocker(code, message, List.copyOf(nodes), partitions.size(), listed, List.of());
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.codec.Tag;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.settings.Settings;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.UUID;
+
+/** An entry of the ledger's log. It carries all that the leader observed or chose, so applying it is deterministic. */
+public sealed interface Command {
+    /** Changes nothing. Once it commits, the submitter's state is at least as new as any committed before. */
+    @Tag(1)
+    record Barrier() implements Command {}
+
+    /** Creates epoch 1. Has no effect on an initialized ledger. */
+    @Tag(2)
+    record Initialize(long timeMillis, UUID clusterId, int partitionBits, Settings settings) implements Command {}
+
+    /** P1, for a batch of nodes with distinct names. */
+    @Tag(3)
+    record RegisterNodes(long timeMillis, List<LedgerRequest.Register> registrations) implements Command {}
+
+    /** P7, for a batch of nodes. */
+    @Tag(4)
+    record ApplyReports(long timeMillis, List<NodeReports> nodes) implements Command {}
+
+    /** The sync reports of one node. */
+    record NodeReports(int nodeId, long incarnation, List<LedgerRequest.SyncReport> reports) {}
+
+    /** Sets the health of each node that is still in the incarnation on which the leader decided. */
+    @Tag(5)
+    record ChangeHealth(long timeMillis, NodeHealth health, NavigableMap<Integer, Long> incarnations, String reason)
+            implements Command {}
+
+    /** Orders the repair of each node that is still in the maintenance request of the given epoch. */
+    @Tag(6)
+    record ExpireMaintenance(long timeMillis, NavigableMap<Integer, Long> stopRequestEpochs) implements Command {}
+
+    /**
+     * Creates the first replica sets.
+     *
+     * @param nodeIds three for each partition, in partition order
+     */
+    @Tag(7)
+    record PlacePartitions(long timeMillis, List<Integer> nodeIds) implements Command {}
+
+    /**
+     * Applies those of the planner's moves that are still valid.
+     *
+     * @param adoptedEpochs the epoch in each node's latest heartbeat, which is the evidence for the P4 gate
+     */
+    @Tag(8)
+    record ApplyMoves(long timeMillis, List<Move> moves, NavigableMap<Integer, Long> adoptedEpochs)
+            implements Command {}
+
+    /** Accepts or refuses an operator's request as a whole. */
+    @Tag(9)
+    record SubmitOperation(long timeMillis, OperationRequest request, AdmissionEvidence evidence) implements Command {}
+
+    /** Finishes an operation, if its nodes have reached the requested state. */
+    @Tag(10)
+    record CompleteOperation(long timeMillis, long operationId) implements Command {}
+
+    /** Stops an operation that is still active. */
+    @Tag(11)
+    record CancelOperation(long timeMillis, long operationId, String operator) implements Command {}
+
+    /** Sets settings by key, to values in the syntax that operators type. */
+    @Tag(12)
+    record ChangeSettings(long timeMillis, NavigableMap<String, String> values, String operator, String reason)
+            implements Command {}
+
+    /** Adds the nodes' backfill counters to the cluster's total, so that it survives restarts. Makes no epoch. */
+    @Tag(13)
+    record RecordMovedBytes(NavigableMap<Integer, MovedBytes> countersByNodeId) implements Command {}
+}

@@ -1,0 +1,91 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.settings.Settings;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.UUID;
+
+/**
+ * The immutable replicated state. Its size depends on the cluster's size, not on its age.
+ *
+ * @param nodeRecords one for each node of the map, by ID
+ * @param partitionRecords one for each assignment of the map
+ * @param operations by ID: all active ones and the most recent others
+ * @param recentHistory the entries of the latest epochs, oldest first
+ * @param retiredStoreIds the data directories of the most recently retired nodes
+ * @param movedBytes the backfill and repair since the cluster was created, as last recorded
+ */
+public record LedgerState(
+        ClusterMap map,
+        NavigableMap<Integer, NodeRecord> nodeRecords,
+        List<PartitionRecord> partitionRecords,
+        NavigableMap<Long, Operation> operations,
+        List<HistoryEntry> recentHistory,
+        List<UUID> retiredStoreIds,
+        int lastNodeId,
+        long lastOperationId,
+        long movedBytes) {
+
+    /** The state before the first command. */
+    public static final LedgerState EMPTY = createEmpty(new UUID(0, 0), 1);
+
+    static LedgerState createEmpty(UUID clusterId, int partitionBits) {
+        return new LedgerState(
+                new ClusterMap(clusterId, 0, partitionBits, Settings.DEFAULTS, List.of(), List.of(), List.of()),
+                Collections.emptyNavigableMap(),
+                List.of(),
+                Collections.emptyNavigableMap(),
+                List.of(),
+                List.of(),
+                0,
+                0,
+                0);
+    }
+
+    /** Returns 0 until the ledger is initialized. */
+    public long getEpoch() {
+        return map.epoch();
+    }
+
+    public NodeRecord getNodeRecord(int nodeId) {
+        return nodeRecords.getOrDefault(nodeId, NodeRecord.NEW);
+    }
+
+    /** Whether the node's data is presumed gone, so that its partitions need repair. */
+    public boolean isLost(NodeInfo node) {
+        return node.health() == NodeHealth.FAILED || getNodeRecord(node.id()).isMaintenanceExpired();
+    }
+
+    /** Whether the node is, or can become, the home of partitions. A node that is away for a short time can. */
+    public boolean canBeHome(NodeInfo node) {
+        return (node.state() == NodeState.ACTIVE || node.state().isMaintenance()) && !isLost(node);
+    }
+
+    /** Whether a set of the partition names the node, or the node is one of its homes. */
+    public boolean isAssigned(int partition, int nodeId) {
+        return map.getAssignment(partition).namesNode(nodeId)
+                || partitionRecords.get(partition).homeIds().contains(nodeId);
+    }
+
+    public List<Operation> listActiveOperations() {
+        return operations.values().stream().filter(Operation::isActive).toList();
+    }
+
+    /** Returns up to {@code limit} of the recent entries after {@code afterEpoch}. Older ones are in the archive. */
+    public List<HistoryEntry> listHistory(long afterEpoch, int limit) {
+        return recentHistory.stream()
+                .filter(entry -> entry.epoch() > afterEpoch)
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        return "LedgerState[%s, operationCount=%d]".formatted(map, operations.size());
+    }
+}

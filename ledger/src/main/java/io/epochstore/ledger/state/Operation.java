@@ -1,0 +1,50 @@
+package io.epochstore.ledger.state;
+
+import java.util.List;
+
+/**
+ * A request that the ledger has accepted or refused.
+ *
+ * @param nodeIds the request's nodes, except those that a later operation has taken over
+ * @param epoch the epoch after the decision
+ * @param endTimeMillis 0 while the operation is active
+ * @param blockers why it was refused or superseded
+ * @param affectedPartitionCount the partitions that named its nodes; for a declared loss, those that may lose blobs
+ */
+public record Operation(
+        long id,
+        OperationRequest request,
+        List<Integer> nodeIds,
+        OperationState state,
+        long epoch,
+        long startTimeMillis,
+        long endTimeMillis,
+        List<Blocker> blockers,
+        int affectedPartitionCount) {
+
+    public OperationType getType() {
+        return request.type();
+    }
+
+    public boolean isActive() {
+        return state == OperationState.RUNNING;
+    }
+
+    Operation withNodeIds(List<Integer> newNodeIds) {
+        return new Operation(
+                id,
+                request,
+                newNodeIds,
+                state,
+                epoch,
+                startTimeMillis,
+                endTimeMillis,
+                blockers,
+                affectedPartitionCount);
+    }
+
+    Operation withEnd(OperationState endState, long timeMillis, List<Blocker> causes) {
+        return new Operation(
+                id, request, nodeIds, endState, epoch, startTimeMillis, timeMillis, causes, affectedPartitionCount);
+    }
+}

@@ -1,0 +1,18 @@
+package io.epochstore.ledger.state;
+
+/** Why an administrative request had no effect, or may have had none. */
+public enum RejectionCode {
+    INVALID_REQUEST,
+    UNKNOWN_NODE,
+    UNKNOWN_OPERATION,
+    /** A node or operation is in a state to which the request does not apply. */
+    INVALID_STATE,
+    EPOCH_MISMATCH,
+    IDEMPOTENCY_KEY_REUSED,
+    /** This member is not the leader. The request never takes effect, and may be sent to the leader. */
+    NOT_LEADER,
+    /** The leader could not reach a majority. The request never takes effect. */
+    NO_QUORUM,
+    /** The request may take effect, now or later. */
+    OUTCOME_UNKNOWN
+}

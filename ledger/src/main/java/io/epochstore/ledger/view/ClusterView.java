@@ -1,0 +1,41 @@
+package io.epochstore.ledger.view;
+
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the cluster on one screen.
+ *
+ * @param epoch null until the member has caught up after its start
+ * @param health the highest severity among {@code checks}
+ * @param minLiveCopies the fewest live full copies of any partition; 0 before the first placement
+ * @param redundancy indexed by the number of live copies, from 0 to "3 or more"
+ * @param blobCount distinct blobs, not copies
+ * @param usedBytes the content of all copies
+ * @param operations the active operations
+ */
+public record ClusterView(
+        UUID clusterId,
+        @Nullable Long epoch,
+        HealthCheck.Severity health,
+        List<HealthCheck> checks,
+        int partitionCount,
+        int unsettledPartitions,
+        int minLiveCopies,
+        List<Redundancy> redundancy,
+        NavigableMap<NodeState, Integer> nodesByState,
+        NavigableMap<NodeHealth, Integer> nodesByHealth,
+        long blobCount,
+        long usedBytes,
+        long freeBytes,
+        long bytesMoved,
+        Traffic traffic,
+        List<OperationView> operations) {
+
+    /** The partitions that have {@code liveCopies} live full copies, and their contents. */
+    public record Redundancy(int liveCopies, int partitionCount, long blobCount, long byteCount) {}
+}

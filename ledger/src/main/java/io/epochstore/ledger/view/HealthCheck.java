@@ -1,0 +1,17 @@
+package io.epochstore.ledger.view;
+
+import java.util.List;
+
+/**
+ * Something that is wrong, and what to do about it.
+ *
+ * @param code a stable name for scripts and alerts
+ */
+public record HealthCheck(String code, Severity severity, String message, String advice, List<String> nodes) {
+    /** In ascending order. */
+    public enum Severity {
+        OK,
+        WARNING,
+        CRITICAL
+    }
+}
