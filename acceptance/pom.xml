@@ -9,6 +9,11 @@
   <artifactId>epochstore-acceptance</artifactId>
   <description>Tests on clusters of real processes.</description>
 
+  <properties>
+    <!-- The test classes that run at once. bin/test derives it from the core count. -->
+    <acceptance.forkCount>1</acceptance.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochstore</groupId>
@@ -16,5 +21,26 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${acceptance.forkCount}</forkCount>
+          <systemPropertyVariables>
+            <epochstore.checkout>${maven.multiModuleProjectDirectory}</epochstore.checkout>
+            <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

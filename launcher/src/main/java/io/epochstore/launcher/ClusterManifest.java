@@ -15,14 +15,14 @@ import tools.jackson.core.JacksonException;
 /**
  * The content of a local cluster's {@code cluster.json}.
  *
- * @param credentialsDir null unless the cluster uses TLS
+ * @param caFile the certificate that clients trust, or null unless the cluster uses TLS
  * @param initialNodeCount the number of nodes that the cluster was created with, which it admits by itself
  */
 public record ClusterManifest(
         int formatVersion,
         UUID clusterId,
         String adminToken,
-        @Nullable String credentialsDir,
+        @Nullable String caFile,
         int rackCount,
         int initialNodeCount,
         ProcessOptions processOptions,
@@ -85,12 +85,17 @@ public record ClusterManifest(
                 formatVersion,
                 clusterId,
                 adminToken,
-                credentialsDir,
+                caFile,
                 rackCount,
                 initialNodeCount,
                 processOptions,
                 newLedger,
                 newNodes);
+    }
+
+    ClusterManifest withAdminToken(String token) {
+        return new ClusterManifest(
+                formatVersion, clusterId, token, caFile, rackCount, initialNodeCount, processOptions, ledger, nodes);
     }
 
     ClusterManifest withPid(String name, long pid) {

@@ -1,10 +1,16 @@
 package io.epochstore.launcher;
 
+import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.ClusterStatus;
+import io.epochstore.launcher.admin.OperationType;
+import io.epochstore.launcher.credentials.CredentialsDirectory;
+import io.epochstore.launcher.credentials.TrustedCertificates;
+import io.epochstore.net.security.Role;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -47,15 +53,18 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster startCluster(Path directory, ClusterOptions options) {
         ClusterDirectory files = new ClusterDirectory(directory);
         PortAllocator ports = new PortAllocator(options.basePort);
-        files.createIfAbsent(options, ports);
-        LocalCluster cluster = new LocalCluster(files, ports);
+        boolean isNew = files.createIfAbsent(options, ports);
+        LocalCluster cluster = isNew ? new LocalCluster(files, ports) : openCluster(directory);
         try {
             cluster.startAll();
-            if (!options.settings.isEmpty()) {
+            if (!isNew && !options.settings.isEmpty()) {
                 cluster.adminClient.updateSettings(options.settings);
             }
             return cluster;
         } catch (RuntimeException e) {
+            if (isNew) {
+                cluster.killAll();
+            }
             cluster.close();
             throw e;
         }
@@ -96,7 +105,21 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns a context that trusts the cluster's CA, or null if the cluster does not use TLS. */
     public @Nullable SSLContext findSslContext() {
-        return files.findSslContext();
+        return getManifest().caFile() == null
+                ? null
+                : TrustedCertificates.createSslContext(getCredentials().getCaFile());
+    }
+
+    /** Returns the cluster's tokens and, with TLS, its certificates. */
+    public CredentialsDirectory getCredentials() {
+        return files.getCredentials();
+    }
+
+    /** Adds a token for {@code role}, which the manifest names from then on if it is the admin token. */
+    public void rotateToken(Role role) {
+        getCredentials().rotateToken(role);
+        files.updateManifest(
+                manifest -> manifest.withAdminToken(getCredentials().readToken(Role.ADMIN)));
     }
 
     public Path getLogFile(String name) {
@@ -179,21 +202,48 @@ public final class LocalCluster implements AutoCloseable {
                         ? manifest
                         : manifest.withPid(
                                 name,
-                                processes.startProcess(
-                                        entry, manifest.processOptions(), files.prepareArguments(manifest, entry)));
+                                processes
+                                        .startProcess(
+                                                entry,
+                                                manifest.processOptions(),
+                                                files.prepareArguments(manifest, entry))
+                                        .pid());
             });
         }
-        new ReadinessProbe(this, processes).waitUntilListening(names, START_TIMEOUT);
+        ClusterManifest manifest = getManifest();
+        names.forEach(name -> processes.waitUntilListening(manifest.getProcess(name), START_TIMEOUT));
     }
 
     /** Waits until the named nodes have registered, and the named ledger members have caught up. */
     public void waitUntilReady(Collection<String> names) {
-        new ReadinessProbe(this, processes).waitUntilReady(names, START_TIMEOUT);
+        try (var probe = new ReadinessProbe(this, processes)) {
+            probe.waitUntilReady(names, START_TIMEOUT);
+        }
     }
 
     /** Starts every process that is not running, except retired nodes, and returns once the cluster takes writes. */
     public void startAll() {
-        throw new UnsupportedOperationException("the server commands are not built yet");
+        ClusterManifest manifest = getManifest();
+        List<String> ledgerNames = listNames(manifest.ledger());
+        List<String> nodeNames = new ArrayList<>(listNames(manifest.nodes()));
+        if (manifest.nodes().stream().allMatch(node -> node.pid() == 0)) {
+            startProcesses(listNames(manifest.listProcesses()));
+        } else {
+            startProcesses(ledgerNames);
+            waitForLeader();
+            adminClient.listNodes().stream()
+                    .filter(node -> node.state() == NodeState.RETIRED)
+                    .forEach(node -> nodeNames.remove(node.name()));
+            startProcesses(nodeNames);
+        }
+        waitUntilReady(nodeNames);
+        if (adminClient.listNodes().stream().allMatch(node -> node.state() == NodeState.PENDING)) {
+            adminClient.runOperation(
+                    OperationType.ADD, nodeNames.subList(0, manifest.initialNodeCount()), START_TIMEOUT);
+        }
+        try (var probe = new ReadinessProbe(this, processes)) {
+            probe.waitUntilWritable(nodeNames, START_TIMEOUT);
+        }
     }
 
     /** Stops the storage nodes and then the ledger, with SIGTERM. */
@@ -224,6 +274,10 @@ public final class LocalCluster implements AutoCloseable {
         killAll();
         PrivateFiles.deleteTree(directory);
         close();
+    }
+
+    private static List<String> listNames(List<? extends ProcessEntry> entries) {
+        return entries.stream().map(ProcessEntry::name).toList();
     }
 
     /** Releases this object's connections and port reservations. The processes keep running. */

@@ -4,6 +4,7 @@ import io.epochstore.core.settings.Unit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /** Blocking waits for conditions that can only be polled. */
@@ -31,7 +32,7 @@ public final class Polling {
         }
     }
 
-    /** Sleeps, and reports an interrupt as {@link java.util.concurrent.CancellationException}. */
+    /** Sleeps, and reports an interrupt as {@link CancellationException}. */
     public static void sleep(Duration duration) {
         try {
             Thread.sleep(duration);
@@ -43,7 +44,7 @@ public final class Polling {
     /** Restores the thread's interrupt flag, and returns the unchecked exception to throw. */
     public static RuntimeException convertInterrupt(InterruptedException cause) {
         Thread.currentThread().interrupt();
-        var exception = new java.util.concurrent.CancellationException("the thread was interrupted");
+        var exception = new CancellationException("the thread was interrupted");
         exception.initCause(cause);
         return exception;
     }

@@ -6,8 +6,11 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Hands out loopback ports in ascending order. */
@@ -21,6 +24,7 @@ final class PortAllocator implements AutoCloseable {
     /** A socket bound to the first port of a block keeps other launchers out of it, also while a process is down. */
     private final List<ServerSocket> reservations = new ArrayList<>();
 
+    private final Set<Integer> excludedPorts = new HashSet<>();
     private final boolean isAutomatic;
     private int nextPort;
 
@@ -37,6 +41,12 @@ final class PortAllocator implements AutoCloseable {
         }
     }
 
+    /** Never hands out {@code ports}, even while they are free. */
+    synchronized void excludePorts(List<Integer> ports) {
+        excludedPorts.addAll(ports);
+        advanceTo(Collections.max(ports) + 1);
+    }
+
     /** Returns the next {@code count} ports that are free. */
     synchronized List<Integer> allocatePorts(int count) {
         List<Integer> ports = new ArrayList<>();
@@ -47,7 +57,7 @@ final class PortAllocator implements AutoCloseable {
             if (nextPort > 0xffff) {
                 throw new LauncherException("no free port is left below 65536; choose a lower base port");
             }
-            if (isFree(nextPort)) {
+            if (!excludedPorts.contains(nextPort) && isFree(nextPort)) {
                 ports.add(nextPort);
             }
             nextPort++;

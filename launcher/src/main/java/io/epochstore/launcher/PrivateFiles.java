@@ -1,6 +1,7 @@
 package io.epochstore.launcher;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,17 @@ public final class PrivateFiles {
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new LauncherException("cannot write " + file, e);
+        }
+    }
+
+    /** Reads a UTF-8 file, without its byte-order mark. */
+    public static String readText(Path file) {
+        try {
+            return Files.readString(file).replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new LauncherException("%s is not UTF-8 text; save it as UTF-8".formatted(file));
+        } catch (IOException e) {
+            throw new LauncherException("cannot read " + file, e);
         }
     }
 

@@ -4,6 +4,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,8 +33,14 @@ final class ProcessControl {
         return directory.resolve("logs").resolve(name + ".log");
     }
 
-    /** Starts the process in its own session, so that it outlives this one and its terminal. Returns its PID. */
-    long startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
+    /** Starts the process in its own session, so that it outlives this one and its terminal. */
+    Process startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
+        for (int port : entry.listPorts()) {
+            if (!PortAllocator.isFree(port)) {
+                throw new LauncherException(
+                        "cannot start %s: another process uses port %d".formatted(entry.name(), port));
+            }
+        }
         List<String> command = new ArrayList<>(List.of("setsid"));
         if (options.cpuList() != null) {
             command.addAll(List.of("taskset", "-c", options.cpuList()));
@@ -54,10 +62,23 @@ final class ProcessControl {
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
         try {
             Files.createDirectories(directory.resolve("logs"));
-            return builder.start().pid();
+            return builder.start();
         } catch (IOException e) {
             throw new LauncherException("cannot start " + entry.name(), e);
         }
+    }
+
+    /** Waits until the process accepts connections on its HTTP port, which it opens last. */
+    void waitUntilListening(ProcessEntry entry, Duration timeout) {
+        Polling.waitUntil(entry.name() + " to listen", timeout, () -> {
+            checkRunning(entry);
+            try (var _ = new Socket(
+                    InetAddress.getLoopbackAddress(), entry.listPorts().getFirst())) {
+                return true;
+            } catch (IOException e) {
+                return false;
+            }
+        });
     }
 
     static int getGroupId(ProcessEntry entry, ProcessOptions options) {
@@ -118,7 +139,7 @@ final class ProcessControl {
         }
     }
 
-    private String readLogTail(String name) {
+    String readLogTail(String name) {
         try {
             List<String> lines = new String(Files.readAllBytes(getLogFile(name)), StandardCharsets.UTF_8)
                     .lines()

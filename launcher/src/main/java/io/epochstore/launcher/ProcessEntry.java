@@ -3,6 +3,7 @@ package io.epochstore.launcher;
 import io.epochstore.core.runtime.Endpoint;
 import java.net.URI;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** One process of a local cluster, as the manifest records it. */
 public sealed interface ProcessEntry {
@@ -16,7 +17,7 @@ public sealed interface ProcessEntry {
     /** Returns {@code HOST:PORT} of the binary protocol. */
     String rpcAddress();
 
-    /** Returns the ports on which it listens. */
+    /** Returns the ports on which it listens, with the HTTP port first. */
     List<Integer> listPorts();
 
     default Endpoint toEndpoint() {
@@ -32,6 +33,15 @@ public sealed interface ProcessEntry {
                     adminUrl.getPort(),
                     toEndpoint().port(),
                     Endpoint.parse(raftAddress).port());
+        }
+
+        /** Returns the member's name and ports in the syntax of {@code ledger members add}. */
+        public String formatMemberAddress() {
+            return "%s=%s:%s"
+                    .formatted(
+                            name,
+                            adminUrl.getHost(),
+                            listPorts().stream().map(String::valueOf).collect(Collectors.joining(":")));
         }
 
         Ledger withPid(long newPid) {

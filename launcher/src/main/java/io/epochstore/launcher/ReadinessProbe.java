@@ -1,16 +1,87 @@
 package io.epochstore.launcher;
 
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.ClusterStatus;
+import io.epochstore.launcher.credentials.TrustedCertificates;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 
-final class ReadinessProbe {
-    ReadinessProbe(LocalCluster cluster, ProcessControl processes) {}
+/** Asks the processes of a local cluster over HTTP how far they have started. A process that exits fails the wait. */
+final class ReadinessProbe implements AutoCloseable {
+    private final ClusterManifest manifest;
+    private final AdminClient adminClient;
+    private final ProcessControl processes;
+    private final HttpClient httpClient;
 
-    void waitUntilListening(Collection<String> names, Duration timeout) {
-        throw new UnsupportedOperationException();
+    ReadinessProbe(LocalCluster cluster, ProcessControl processes) {
+        this.manifest = cluster.getManifest();
+        this.adminClient = cluster.getAdminClient();
+        this.processes = processes;
+        this.httpClient = TrustedCertificates.createHttpClient(cluster.findSslContext());
     }
 
     void waitUntilReady(Collection<String> names, Duration timeout) {
-        throw new UnsupportedOperationException();
+        for (String name : names) {
+            ProcessEntry entry = manifest.getProcess(name);
+            Polling.waitUntil(
+                    "%s to be ready (log: %s)".formatted(name, processes.getLogFile(name)),
+                    timeout,
+                    () -> switch (entry) {
+                        case ProcessEntry.Node node -> readEpoch(node) > 0;
+                        case ProcessEntry.Ledger member ->
+                            findResponseBody(member, member.adminUrl().resolve("/readyz"))
+                                    .isPresent();
+                    });
+        }
+    }
+
+    /** Waits until the ledger has the named nodes as {@code UP}, and each of them has adopted that map. */
+    void waitUntilWritable(Collection<String> nodeNames, Duration timeout) {
+        adminClient.waitUntil("the nodes to be UP and to adopt the map", timeout, () -> {
+            boolean areAllUp = adminClient.listNodes().stream()
+                    .allMatch(node -> node.health() == NodeHealth.UP || !nodeNames.contains(node.name()));
+            ClusterStatus status = adminClient.getStatus();
+            Long epoch = status.epoch();
+            return areAllUp
+                    && epoch != null
+                    && !status.stale()
+                    && manifest.nodes().stream()
+                            .allMatch(node -> !nodeNames.contains(node.name()) || readEpoch(node) >= epoch);
+        });
+    }
+
+    /** Returns the node's epoch, or 0 if it has not registered or does not answer. */
+    private long readEpoch(ProcessEntry.Node node) {
+        return findResponseBody(node, node.httpUrl().resolve("/v1/node"))
+                .map(body -> Json.MAPPER.readTree(body).path("epoch").asLong(0))
+                .orElse(0L);
+    }
+
+    private Optional<String> findResponseBody(ProcessEntry entry, URI url) {
+        processes.checkRunning(entry);
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .timeout(Duration.ofSeconds(5))
+                .header("Authorization", "Bearer " + manifest.adminToken())
+                .build();
+        try {
+            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+        } catch (IOException e) {
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            throw Polling.convertInterrupt(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
     }
 }

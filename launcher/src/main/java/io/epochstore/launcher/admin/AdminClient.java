@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.Polling;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -155,7 +156,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private static String formatOperationPath(String id) {
-        return "/v1/operations/" + java.net.URLEncoder.encode(id, StandardCharsets.UTF_8);
+        return "/v1/operations/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
     }
 
     @Override

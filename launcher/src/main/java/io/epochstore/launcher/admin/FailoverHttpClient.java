@@ -2,6 +2,7 @@ package io.epochstore.launcher.admin;
 
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.Polling;
+import io.epochstore.launcher.credentials.TrustedCertificates;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -21,7 +22,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends a JSON request to the first ledger member that can answer it. Thread-safe. */
 final class FailoverHttpClient implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -40,9 +40,7 @@ final class FailoverHttpClient implements AutoCloseable {
         this.memberUrls = memberUrls;
         this.token = token;
         this.retryTimeout = retryTimeout;
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        this.httpClient = (sslContext == null ? builder : builder.sslContext(sslContext)).build();
+        this.httpClient = TrustedCertificates.createHttpClient(sslContext);
     }
 
     /**
