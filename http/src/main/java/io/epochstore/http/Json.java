@@ -1,0 +1,41 @@
+package io.epochstore.http;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON dialect of every API: records with snake_case property names, and explicit nulls. */
+public final class Json {
+    /** Ignores unknown properties, as a reader of another program's or version's output must. */
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build();
+
+    private Json() {}
+
+    /** Parses a request body, or throws {@link HttpException}. A misspelled property is an error, not a default. */
+    public static <T> T parseRequest(byte[] body, Class<T> type) {
+        return readValue(MAPPER.reader(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), body, type);
+    }
+
+    /** As {@link #parseRequest}, for a protocol that lets clients add properties. */
+    public static <T> T parseExtensibleRequest(byte[] body, Class<T> type) {
+        return readValue(MAPPER.reader(), body, type);
+    }
+
+    private static <T> T readValue(ObjectReader reader, byte[] body, Class<T> type) {
+        T value;
+        try {
+            value = reader.forType(type).readValue(body);
+        } catch (JacksonException e) {
+            throw HttpException.createInvalidRequest("invalid JSON body: " + e.getOriginalMessage());
+        }
+        if (value == null) {
+            throw HttpException.createInvalidRequest("invalid JSON body: expected an object, found null");
+        }
+        return value;
+    }
+}
