@@ -1,0 +1,66 @@
+package io.epochstore.node.gossip;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.Tag;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The wire format of gossip: one version byte, and then this record.
+ *
+ * @param generation the sender's count of refutations (SWIM's incarnation number)
+ */
+record Datagram(UUID clusterId, int senderId, long generation, Body body, List<Rumor> rumors) {
+    /** Keeps a datagram within {@link DatagramTransport#MAX_PAYLOAD_BYTES}, whatever the IDs and generations. */
+    static final int MAX_RUMOR_COUNT = 32;
+
+    private static final byte VERSION = 1;
+    private static final Codec<Datagram> CODEC = Codecs.derive(Datagram.class);
+
+    /** What the receiver is asked to do, apart from merging the rumors. */
+    sealed interface Body {}
+
+    /** Asks the node {@code targetId} for an {@link Ack}. Another node at its address stays silent. */
+    @Tag(1)
+    record Ping(long sequence, int targetId) implements Body {}
+
+    /** Asks the receiver to ping {@code targetId}, and to answer with an {@link Ack} or a {@link Nack}. */
+    @Tag(2)
+    record RelayPing(long sequence, int targetId) implements Body {}
+
+    @Tag(3)
+    record Ack(long sequence) implements Body {}
+
+    /** The relay got no answer. Shows the prober that its own network works. */
+    @Tag(4)
+    record Nack(long sequence) implements Body {}
+
+    @Tag(5)
+    record RumorsOnly() implements Body {}
+
+    /**
+     * The state of a node. A higher generation overrides a lower one; within a generation, witnesses accumulate.
+     *
+     * @param witnessIds some nodes whose own probes of it failed; empty if it is alive
+     */
+    record Rumor(int nodeId, long generation, List<Integer> witnessIds) {}
+
+    byte[] encode() {
+        ByteBuf output = Unpooled.buffer(64).writeByte(VERSION);
+        CODEC.write(output, this);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Decodes {@code payload}, or throws {@link DecodeException}. */
+    static Datagram decode(byte[] payload) {
+        if (payload.length == 0 || payload[0] != VERSION) {
+            throw new DecodeException("datagram does not start with version=" + VERSION);
+        }
+        return CODEC.decode(Unpooled.wrappedBuffer(payload).skipBytes(1));
+    }
+}

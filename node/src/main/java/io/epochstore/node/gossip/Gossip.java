@@ -1,0 +1,195 @@
+package io.epochstore.node.gossip;
+
+import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.Suspicion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * SWIM with Lifeguard's refinements, reduced to raising suspicion: the members come from the cluster map, and no peer
+ * is ever declared dead. A suspicion lasts until the suspect refutes it with a higher generation.
+ *
+ * <p>Hearsay is enough to steer reads ({@link #isSuspected}). The ledger counts each report as independent evidence, so
+ * {@link #listSuspectedNodeIds} has only the peers that this node has itself failed to reach.
+ *
+ * <p>In each period a node probes one peer, rechecks at most one suspect and, only while it has news, sends that to
+ * {@value #FANOUT} peers. Its load therefore does not depend on the size of the cluster.
+ */
+public final class Gossip implements Suspicion {
+    private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int FANOUT = 3;
+    private static final int NO_NODE_ID = -1;
+
+    private final UUID clusterId;
+    private final String nodeName;
+    private final EventLoop loop;
+    private final DatagramTransport transport;
+    private final PeerTable peers;
+    private final Prober prober;
+    private final RumorQueue news = new RumorQueue();
+    private BooleanSupplier isDiskHealthy = () -> true;
+    private List<NodeInfo> members = List.of();
+    private int ownId = NO_NODE_ID;
+    private long ownGeneration;
+    private int periodsUntilProbe;
+
+    public Gossip(UUID clusterId, String nodeName, EventLoop loop, DatagramTransport transport) {
+        this.clusterId = clusterId;
+        this.nodeName = nodeName;
+        this.loop = loop;
+        this.transport = transport;
+        this.peers = new PeerTable(loop);
+        this.prober = new Prober(loop, peers, new ProberLink());
+    }
+
+    /** Starts the protocol. While {@code isDiskHealthy} is false, this node answers no ping and refutes nothing. */
+    public void start(BooleanSupplier isDiskHealthy) {
+        this.isDiskHealthy = isDiskHealthy;
+        transport.setReceiver(this::receiveDatagram);
+        loop.schedule(
+                loop.getRandom().nextLong(PERIOD_NANOS), () -> loop.scheduleRepeating(PERIOD_NANOS, this::runPeriod));
+    }
+
+    /** Takes the members from {@code map}. The node is silent until a map lists it. */
+    public void adoptMap(ClusterMap map) {
+        if (map.nodes().equals(members)) {
+            return;
+        }
+        members = map.nodes();
+        NodeInfo self = map.findNode(nodeName);
+        ownId = self == null || self.state() == NodeState.RETIRED ? NO_NODE_ID : self.id();
+        peers.setMembers(members.stream()
+                .filter(node -> ownId != NO_NODE_ID && node.id() != ownId && node.state() != NodeState.RETIRED)
+                .toList());
+    }
+
+    @Override
+    public boolean isSuspected(int nodeId) {
+        return peers.isSuspected(nodeId);
+    }
+
+    @Override
+    public List<Integer> listSuspectedNodeIds() {
+        return peers.listWitnessedIds();
+    }
+
+    private void runPeriod() {
+        if (--periodsUntilProbe <= 0) {
+            periodsUntilProbe = prober.getHealthMultiplier();
+            Peer target = peers.selectProbeTarget();
+            if (target != null) {
+                prober.probePeer(target);
+            }
+        }
+        Peer suspect = peers.selectRecheckTarget();
+        if (suspect != null) {
+            prober.probePeer(suspect);
+        }
+        spreadNews();
+    }
+
+    private void spreadNews() {
+        if (!news.isEmpty()) {
+            peers.selectRandomPeers(FANOUT, null).forEach(peer -> sendDatagram(peer, new Datagram.RumorsOnly(), peer));
+        }
+    }
+
+    private void receiveDatagram(byte[] payload) {
+        Datagram datagram;
+        try {
+            datagram = Datagram.decode(payload);
+        } catch (DecodeException e) {
+            LOG.debug("dropped a datagram of {} bytes: {}", payload.length, e.getMessage());
+            return;
+        }
+        Peer sender = peers.findPeer(datagram.senderId());
+        if (sender == null || !datagram.clusterId().equals(clusterId)) {
+            return;
+        }
+        mergeRumor(sender, datagram.generation(), List.of());
+        datagram.rumors().forEach(this::receiveRumor);
+        switch (datagram.body()) {
+            case Datagram.Ping(long sequence, int targetId) -> {
+                if (targetId == ownId && isDiskHealthy.getAsBoolean()) {
+                    sendDatagram(sender, new Datagram.Ack(sequence), sender);
+                }
+            }
+            case Datagram.RelayPing request -> prober.relayPing(sender, request);
+            case Datagram.Ack(long sequence) -> prober.handleAck(sequence);
+            case Datagram.Nack(long sequence) -> prober.handleNack(sequence);
+            case Datagram.RumorsOnly() -> {}
+        }
+    }
+
+    private void receiveRumor(Datagram.Rumor rumor) {
+        Peer subject = peers.findPeer(rumor.nodeId());
+        if (subject != null) {
+            mergeRumor(subject, rumor.generation(), rumor.witnessIds());
+        } else if (rumor.nodeId() == ownId && rumor.generation() >= ownGeneration && isDiskHealthy.getAsBoolean()) {
+            // A restarted process continues from the generation that its peers remember.
+            ownGeneration = rumor.generation();
+            if (!rumor.witnessIds().isEmpty()) {
+                ownGeneration++;
+                news.addNews(ownId);
+                prober.adjustHealthMultiplier(1);
+            }
+        }
+    }
+
+    private void mergeRumor(Peer subject, long generation, List<Integer> witnessIds) {
+        if (peers.mergeRumor(subject, generation, witnessIds)) {
+            news.addNews(subject.getId());
+        }
+    }
+
+    /** A suspected recipient always hears of the suspicion, so that it refutes at once (Lifeguard's buddy system). */
+    private void sendDatagram(Peer recipient, Datagram.Body body, Peer subject) {
+        List<Datagram.Rumor> rumors = new ArrayList<>();
+        if (recipient.isSuspected()) {
+            rumors.add(recipient.toRumor());
+        } else {
+            // News about this node needs no rumor, since the header has its generation.
+            for (int nodeId : news.takeNodeIds(Datagram.MAX_RUMOR_COUNT - 1, peers.getPeerCount())) {
+                Peer peer = peers.findPeer(nodeId);
+                if (peer != null) {
+                    rumors.add(peer.toRumor());
+                }
+            }
+        }
+        if (!subject.equals(recipient)) {
+            rumors.add(subject.toRumor());
+        }
+        transport.sendDatagram(
+                recipient.info.endpoint(), new Datagram(clusterId, ownId, ownGeneration, body, rumors).encode());
+    }
+
+    private final class ProberLink implements Prober.Link {
+        @Override
+        public void sendMessage(Peer recipient, Datagram.Body body, Peer subject) {
+            sendDatagram(recipient, body, subject);
+        }
+
+        @Override
+        public void reportSilence(Peer peer, long generation) {
+            if (generation == peer.generation && peer.equals(peers.findPeer(peer.getId()))) {
+                boolean wasSuspected = peer.isSuspected();
+                mergeRumor(peer, generation, List.of(ownId));
+                peer.isWitnessed = true;
+                if (!wasSuspected) {
+                    spreadNews();
+                }
+            }
+        }
+    }
+}
