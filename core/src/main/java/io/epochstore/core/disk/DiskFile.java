@@ -1,8 +1,7 @@
 package io.epochstore.core.disk;
 
-import java.io.IOException;
-
 import java.io.Closeable;
+import java.io.IOException;
 
 /** An open file of a {@link Disk}. Only {@link #tryReadCached} is safe on an event loop. */
 public interface DiskFile extends Closeable {

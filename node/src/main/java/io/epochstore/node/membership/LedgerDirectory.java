@@ -1,0 +1,59 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a node knows of the ledger's members and leader. */
+public final class LedgerDirectory {
+    static final LedgerMembership UNKNOWN_MEMBERSHIP = new LedgerMembership(0, List.of(), List.of());
+
+    private final List<Endpoint> seeds;
+    private LedgerMembership membership = UNKNOWN_MEMBERSHIP;
+    private List<Endpoint> members;
+    private @Nullable Endpoint leader;
+
+    public LedgerDirectory(List<Endpoint> seeds) {
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("ledgerSeeds is empty, expected at least one ledger address");
+        }
+        this.seeds = List.copyOf(seeds);
+        this.members = this.seeds;
+    }
+
+    LedgerMembership getMembership() {
+        return membership;
+    }
+
+    void setMembership(LedgerMembership newMembership) {
+        if (!newMembership.voters().isEmpty() && !newMembership.equals(membership)) {
+            membership = newMembership;
+            members = newMembership.listMembers();
+        }
+    }
+
+    /** Returns the members, or the seeds until the membership is known. */
+    List<Endpoint> listMembers() {
+        return members;
+    }
+
+    /** Returns the members, and the seeds at other addresses, which may have replaced them. */
+    List<Endpoint> listMembersAndSeeds() {
+        Stream<Endpoint> otherSeeds = seeds.stream()
+                .filter(seed -> members.stream()
+                        .noneMatch(member ->
+                                member.port() == seed.port() && member.host().equals(seed.host())));
+        return Stream.concat(members.stream(), otherSeeds).toList();
+    }
+
+    @Nullable
+    Endpoint findLeader() {
+        return leader;
+    }
+
+    void setLeader(@Nullable Endpoint newLeader) {
+        leader = newLeader;
+    }
+}

@@ -1,0 +1,210 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.core.settings.Settings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P2: the node's map and its registration. Adoption is one step on the event loop, so it is atomic with respect to the
+ * epoch check and the append of a write.
+ */
+public final class LocalView {
+    private static final long EPOCH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_EPOCH_WAITERS = 16_384;
+
+    private record EpochWaiter(long epoch, long deadlineNanos, Runnable task) {}
+
+    private final EventLoop loop;
+    private final MapHistory history = new MapHistory();
+    private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
+    private Deque<EpochWaiter> waiters = new ArrayDeque<>();
+    private boolean isExpiryScheduled;
+    private LongConsumer lagHandler = epoch -> {};
+
+    private int nodeId;
+    private long incarnation;
+
+    /** This node's entry in the map, while the map names the incarnation that this process registered. */
+    private @Nullable NodeInfo self;
+
+    public LocalView(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Listeners run in the order of addition, at each adoption and whenever the node becomes registered. */
+    public void addListener(Consumer<ClusterMap> listener) {
+        listeners.add(listener);
+    }
+
+    /** Sets what is told that an epoch exists which this node lacks. */
+    void setLagHandler(LongConsumer handler) {
+        lagHandler = handler;
+    }
+
+    public @Nullable ClusterMap findMap() {
+        return history.findMap();
+    }
+
+    /** Returns the map of a node that is known to have one, such as a registered node. */
+    public ClusterMap getMap() {
+        return Objects.requireNonNull(history.findMap(), "the node has no map");
+    }
+
+    /** Returns the epoch of the map, which may be a stored one. */
+    public long getMapEpoch() {
+        return history.getEpoch();
+    }
+
+    /** Returns the epoch that the node may state: 0 unless it is registered (P1). */
+    public long getReportedEpoch() {
+        return self == null ? 0 : history.getEpoch();
+    }
+
+    public boolean isRegistered() {
+        return self != null;
+    }
+
+    public NodeInfo getSelf() {
+        return Objects.requireNonNull(self, "the node is not registered");
+    }
+
+    /** Whether the node is registered and its map has placement. */
+    public boolean hasPlacement() {
+        return self != null && getMap().hasPlacement();
+    }
+
+    /** Whether the node is registered and in the current set of {@code partition}. */
+    public boolean isCurrentMember(int partition) {
+        return hasPlacement() && getMap().getAssignment(partition).current().contains(nodeId);
+    }
+
+    /** Whether the node is registered and in any set of {@code partition}. */
+    public boolean isNamedBy(int partition) {
+        return hasPlacement() && getMap().getAssignment(partition).namesNode(nodeId);
+    }
+
+    public long getSetting(Setting setting) {
+        ClusterMap map = findMap();
+        return (map == null ? Settings.DEFAULTS : map.settings()).getValue(setting);
+    }
+
+    public Response.Failure createFailure(ErrorCode code, String message) {
+        return new Response.Failure(code, getReportedEpoch(), message);
+    }
+
+    /** Returns the refusal of a request for which {@link #isAtLeast} does not hold. */
+    public Response.Failure createLagFailure(long requestEpoch) {
+        return createFailure(
+                ErrorCode.UNAVAILABLE,
+                isRegistered()
+                        ? "the node is at epoch=%d, behind the request's epoch=%d"
+                                .formatted(getMapEpoch(), requestEpoch)
+                        : "the node has not registered with the ledger since it started");
+    }
+
+    public MapUpdate createUpdate(long afterEpoch) {
+        return history.createUpdate(afterEpoch);
+    }
+
+    /** Whether the node is registered and at {@code epoch} or later. */
+    public boolean isAtLeast(long epoch) {
+        return self != null && history.getEpoch() >= epoch;
+    }
+
+    /**
+     * Runs {@code task} once a registered node has adopted {@code epoch}, or has waited for it in vain. Runs it at once on
+     * a node that is not registered. The task checks {@link #isAtLeast}.
+     */
+    public void awaitEpoch(long epoch, Runnable task) {
+        if (self == null || history.getEpoch() >= epoch || waiters.size() >= MAX_EPOCH_WAITERS) {
+            task.run();
+            return;
+        }
+        waiters.addLast(new EpochWaiter(epoch, loop.readNanos() + EPOCH_WAIT_NANOS, task));
+        scheduleExpiry();
+        lagHandler.accept(epoch);
+    }
+
+    void adoptStoredMap(ClusterMap map) {
+        history.adoptSnapshot(map);
+        publishMap();
+    }
+
+    void adoptUpdate(MapUpdate update) {
+        if (history.applyUpdate(update)) {
+            publishMap();
+        }
+    }
+
+    /** Records the ledger's reply. The node is registered once its map reaches {@code newIncarnation}. */
+    void setRegistration(int newNodeId, long newIncarnation) {
+        nodeId = newNodeId;
+        incarnation = newIncarnation;
+        if (history.getEpoch() >= incarnation) {
+            publishMap();
+        } else {
+            lagHandler.accept(incarnation);
+        }
+    }
+
+    /** Whether the map has passed this process's registration and does not name it, so it must register again (P1). */
+    boolean isRegistrationSuperseded() {
+        return self == null && incarnation != 0 && history.getEpoch() >= incarnation;
+    }
+
+    void clearRegistration() {
+        incarnation = 0;
+    }
+
+    private void publishMap() {
+        ClusterMap map = getMap();
+        NodeInfo entry = incarnation == 0 ? null : map.findNode(nodeId);
+        // The ledger removes a retired node from the map in the end; such a process only follows the epochs.
+        boolean isRemovedAfterRetirement = entry == null && self != null && self.state() == NodeState.RETIRED;
+        if (!isRemovedAfterRetirement) {
+            self = entry != null && entry.incarnation() == incarnation ? entry : null;
+        }
+        listeners.forEach(listener -> listener.accept(map));
+        releaseWaiters();
+    }
+
+    private void releaseWaiters() {
+        long nowNanos = loop.readNanos();
+        Deque<EpochWaiter> candidates = waiters;
+        waiters = new ArrayDeque<>();
+        for (EpochWaiter waiter : candidates) {
+            if (self == null || history.getEpoch() >= waiter.epoch || nowNanos - waiter.deadlineNanos >= 0) {
+                waiter.task.run();
+            } else {
+                waiters.addLast(waiter);
+            }
+        }
+        scheduleExpiry();
+    }
+
+    private void scheduleExpiry() {
+        if (!isExpiryScheduled && !waiters.isEmpty()) {
+            isExpiryScheduled = true;
+            loop.schedule(EPOCH_WAIT_NANOS / 4, () -> {
+                isExpiryScheduled = false;
+                releaseWaiters();
+            });
+        }
+    }
+}

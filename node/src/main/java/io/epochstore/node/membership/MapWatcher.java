@@ -1,0 +1,132 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.node.NodeContext;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the node's map current. A long poll on the ledger's leader delivers each epoch. If the node hears of an epoch
+ * that the poll has not delivered, it also asks other ledger members and peers.
+ */
+public final class MapWatcher {
+    private static final int POLL_WAIT_MILLIS = 5000;
+    private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long POLL_TIMEOUT_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(POLL_WAIT_MILLIS) + FETCH_TIMEOUT_NANOS;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long FIRST_FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MAX_FETCH_ATTEMPTS = 8;
+
+    private final NodeContext context;
+    private final LedgerDirectory directory;
+
+    private @Nullable Endpoint pollTarget;
+
+    /** Only the newest poll starts another one. */
+    private long pollGeneration;
+
+    private long expectedEpoch;
+    private @Nullable Endpoint expectedEpochSource;
+    private boolean isFetching;
+
+    public MapWatcher(NodeContext context, LedgerDirectory directory) {
+        this.context = context;
+        this.directory = directory;
+    }
+
+    public void start() {
+        context.view().setLagHandler(epoch -> observeEpoch(epoch, null));
+        sendPoll();
+    }
+
+    /** Notes that {@code epoch} exists, and that {@code source}, if known, has it. */
+    void observeEpoch(long epoch, @Nullable Endpoint source) {
+        if (epoch <= context.view().getMapEpoch()) {
+            return;
+        }
+        expectedEpoch = Math.max(expectedEpoch, epoch);
+        if (source != null) {
+            expectedEpochSource = source;
+        }
+        if (!isFetching) {
+            isFetching = true;
+            // The poll is already carrying the first snapshot, which is too large to ask for twice without need.
+            context.loop()
+                    .schedule(
+                            context.view().findMap() == null ? FETCH_INTERVAL_NANOS : FIRST_FETCH_DELAY_NANOS,
+                            () -> fetchMap(0));
+        }
+    }
+
+    /** Moves the poll to the leader, which is the first member to apply an epoch. */
+    void followLeader() {
+        Endpoint leader = directory.findLeader();
+        if (leader != null && !leader.equals(pollTarget) && context.view().findMap() != null) {
+            sendPoll();
+        }
+    }
+
+    private void sendPoll() {
+        long generation = ++pollGeneration;
+        Endpoint leader = directory.findLeader();
+        Endpoint target = leader != null ? leader : pickRandom(directory.listMembersAndSeeds());
+        pollTarget = target;
+        long afterEpoch = context.view().getMapEpoch();
+        context.transport()
+                .sendRequest(
+                        target, Lane.BULK, new GetMap(afterEpoch, POLL_WAIT_MILLIS), POLL_TIMEOUT_NANOS, response -> {
+                            if (response instanceof MapUpdate update) {
+                                context.view().adoptUpdate(update);
+                            } else if (target.equals(directory.findLeader())) {
+                                directory.setLeader(null);
+                            }
+                            context.loop().schedule(context.view().getMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
+                                if (generation == pollGeneration) {
+                                    sendPoll();
+                                }
+                            });
+                        });
+    }
+
+    private void fetchMap(int attempt) {
+        // A client may name an epoch that does not exist, so the attempts are limited.
+        if (context.view().getMapEpoch() >= expectedEpoch || attempt == MAX_FETCH_ATTEMPTS) {
+            isFetching = false;
+            expectedEpoch = 0;
+            return;
+        }
+        var request = new GetMap(context.view().getMapEpoch(), 0);
+        context.loop()
+                .schedule(
+                        context.view().findMap() == null ? FETCH_TIMEOUT_NANOS : FETCH_INTERVAL_NANOS,
+                        () -> fetchMap(attempt + 1));
+        context.transport().sendRequest(pickSource(attempt), Lane.BULK, request, FETCH_TIMEOUT_NANOS, response -> {
+            if (response instanceof MapUpdate update) {
+                context.view().adoptUpdate(update);
+            }
+        });
+    }
+
+    private Endpoint pickSource(int attempt) {
+        Endpoint source = expectedEpochSource;
+        expectedEpochSource = null;
+        if (source != null) {
+            return source;
+        }
+        ClusterMap map = context.view().findMap();
+        return attempt % 2 == 0 || map == null || map.nodes().isEmpty()
+                ? pickRandom(directory.listMembers())
+                : pickRandom(map.nodes()).endpoint();
+    }
+
+    private <T> T pickRandom(List<T> candidates) {
+        return candidates.get(context.loop().getRandom().nextInt(candidates.size()));
+    }
+}

@@ -1,0 +1,75 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.node.NodeContext;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a recent map and the ledger's membership on disk. After a restart they route reads and locate the ledger. Safety
+ * never depends on them, because a starting node states no epoch until it has registered (P1).
+ */
+public final class ViewPersister {
+    private static final Logger LOG = LoggerFactory.getLogger(ViewPersister.class);
+    private static final byte FORMAT_VERSION = 1;
+    private static final Codec<StoredView> CODEC = Codecs.derive(StoredView.class);
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A larger map is written less often, which bounds the bytes per second. */
+    private static final int PARTITIONS_PER_INTERVAL = 2048;
+
+    private record StoredView(int formatVersion, ClusterMap map, LedgerMembership membership) {}
+
+    private final NodeContext context;
+    private final LedgerDirectory directory;
+
+    private @Nullable StoredView savedView;
+    private long nextSaveNanos;
+
+    public ViewPersister(NodeContext context, LedgerDirectory directory) {
+        this.context = context;
+        this.directory = directory;
+    }
+
+    /** Adopts the stored view, and saves newer ones from now on. */
+    public void start() {
+        byte[] metadata = context.store().getRecoveredMetadata();
+        if (metadata.length > 0) {
+            restoreView(metadata);
+        }
+        nextSaveNanos = context.loop().readNanos();
+        context.loop().scheduleRepeating(MIN_INTERVAL_NANOS, this::saveIfChanged);
+    }
+
+    private void restoreView(byte[] metadata) {
+        if (metadata[0] != FORMAT_VERSION) {
+            LOG.warn("ignoring the stored map: formatVersion={}, expected {}", metadata[0], FORMAT_VERSION);
+            return;
+        }
+        StoredView view = CODEC.decode(metadata);
+        savedView = view;
+        directory.setMembership(view.membership);
+        context.view().adoptStoredMap(view.map);
+    }
+
+    private void saveIfChanged() {
+        ClusterMap map = context.view().findMap();
+        long nowNanos = context.loop().readNanos();
+        boolean isSaved = map == null
+                || (savedView != null
+                        && savedView.map.epoch() == map.epoch()
+                        && savedView.membership.equals(directory.getMembership()));
+        if (map == null || isSaved || nowNanos - nextSaveNanos < 0) {
+            return;
+        }
+        StoredView view = new StoredView(FORMAT_VERSION, map, directory.getMembership());
+        savedView = view;
+        nextSaveNanos = nowNanos + MIN_INTERVAL_NANOS * (map.assignments().size() / PARTITIONS_PER_INTERVAL);
+        context.loop().offload(() -> CODEC.encode(view), context.store()::saveMetadata);
+    }
+}

@@ -1,0 +1,154 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LocalView;
+import io.epochstore.store.CopyState;
+import io.epochstore.store.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * The replica's side of P6. Any intact copy is returned at any epoch. "Absent" is evidence, so only a registered node
+ * says it, with the epoch at which the store had no copy.
+ */
+public final class ReadHandler {
+    /** A copy can appear between a miss and the "absent" check. This bounds how often the read then starts again. */
+    private static final int MAX_ATTEMPTS = 3;
+
+    private final NodeContext context;
+    private final TrafficMeter meter;
+    private final LongConsumer latencyListener;
+
+    public ReadHandler(NodeContext context, TrafficMeter meter, LongConsumer latencyListener) {
+        this.context = context;
+        this.meter = meter;
+        this.latencyListener = latencyListener;
+    }
+
+    public void handleReadInline(ReadInline request, Consumer<Response> responder) {
+        new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, true, responder).readCopy();
+    }
+
+    public void handleRead(Read request, Consumer<Response> responder) {
+        if (request.offset() < 0 || request.maxLength() < 0 || request.maxLength() > Limits.CHUNK_BYTES) {
+            responder.accept(context.view()
+                    .createFailure(
+                            ErrorCode.INVALID_REQUEST,
+                            "invalid range: offset=%d, maxLength=%d, limit=%d"
+                                    .formatted(request.offset(), request.maxLength(), Limits.CHUNK_BYTES)));
+            return;
+        }
+        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), false, responder)
+                .readCopy();
+    }
+
+    public void handleCheckDigests(CheckDigests request, Consumer<Response> responder) {
+        LocalView view = context.view();
+        if (request.digests().size() > Limits.MAX_MESSAGE_DIGESTS) {
+            responder.accept(view.createFailure(
+                    ErrorCode.TOO_LARGE,
+                    "digestCount=%d exceeds the limit of %d"
+                            .formatted(request.digests().size(), Limits.MAX_MESSAGE_DIGESTS)));
+            return;
+        }
+        view.awaitEpoch(request.epoch(), () -> {
+            boolean mayGiveEvidence = view.isAtLeast(request.epoch());
+            List<Holding> holdings = new ArrayList<>(request.digests().size());
+            for (Digest digest : request.digests()) {
+                holdings.add(
+                        switch (context.store().getCopyState(digest)) {
+                            case ABSENT -> mayGiveEvidence ? Holding.ABSENT : Holding.UNKNOWN;
+                            case DURABLE ->
+                                mayGiveEvidence && WriteHandler.isWritableReplica(view, digest)
+                                        ? Holding.ACKNOWLEDGED
+                                        : Holding.HELD;
+                            case PENDING, DAMAGED -> Holding.UNKNOWN;
+                        });
+            }
+            responder.accept(new Holdings(view.getReportedEpoch(), holdings));
+        });
+    }
+
+    private final class PendingRead implements Consumer<ReadResult> {
+        private final long epoch;
+        private final Digest digest;
+        private final long offset;
+        private final int maxLength;
+        private final boolean isWholeBlobOnly;
+        private final Consumer<Response> responder;
+        private final long startNanos = context.loop().readNanos();
+        private int attemptCount;
+
+        PendingRead(
+                long epoch,
+                Digest digest,
+                long offset,
+                int maxLength,
+                boolean isWholeBlobOnly,
+                Consumer<Response> responder) {
+            this.epoch = epoch;
+            this.digest = digest;
+            this.offset = offset;
+            this.maxLength = maxLength;
+            this.isWholeBlobOnly = isWholeBlobOnly;
+            this.responder = responder;
+        }
+
+        void readCopy() {
+            attemptCount++;
+            long size = isWholeBlobOnly ? context.store().getBlobSize(digest) : 0;
+            if (size > maxLength && context.store().getCopyState(digest) == CopyState.DURABLE) {
+                responder.accept(new Content(context.view().getReportedEpoch(), size, new byte[0]));
+            } else {
+                context.store().readBlob(digest, offset, maxLength, this);
+            }
+        }
+
+        @Override
+        public void accept(ReadResult result) {
+            switch (result) {
+                case ReadResult.Found(long size, byte[] bytes) -> {
+                    long latencyNanos = context.loop().readNanos() - startNanos;
+                    meter.recordRequest(bytes.length, latencyNanos);
+                    if (bytes.length <= Limits.MAX_INLINE_BYTES) {
+                        latencyListener.accept(latencyNanos);
+                    }
+                    responder.accept(new Content(context.view().getReportedEpoch(), size, bytes));
+                }
+                case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
+                case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "failed its checksum");
+                case ReadResult.Miss.OVERLOADED -> fail(ErrorCode.OVERLOADED, "was not read: the read queue is full");
+            }
+        }
+
+        private void answerMiss() {
+            CopyState state = context.store().getCopyState(digest);
+            if (state == CopyState.ABSENT) {
+                LocalView view = context.view();
+                responder.accept(
+                        view.isAtLeast(epoch) ? new Absent(view.getReportedEpoch()) : view.createLagFailure(epoch));
+            } else if (attemptCount == MAX_ATTEMPTS) {
+                fail(ErrorCode.UNAVAILABLE, "is " + state);
+            } else {
+                context.store().awaitWrites(result -> readCopy());
+            }
+        }
+
+        private void fail(ErrorCode code, String problem) {
+            responder.accept(context.view().createFailure(code, "the copy of digest=%s %s".formatted(digest, problem)));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.message.Response.Blob;
+import io.epochstore.core.message.Response.Blobs;
+import io.epochstore.core.message.SyncRequest.FetchBlobs;
+import io.epochstore.store.CopyState;
+import io.epochstore.store.WriteResult;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Fetches small blobs from one source in one message, verifies them and stores those that arrived. */
+final class BatchTransfer {
+    private final TransferRoute route;
+    private final List<LogPage.Entry> entries;
+    private final Consumer<WriteResult> callback;
+    private WriteResult result = WriteResult.OK;
+
+    /** {@code callback} receives {@code OK} unless the local store refused a blob. */
+    BatchTransfer(TransferRoute route, List<LogPage.Entry> entries, Consumer<WriteResult> callback) {
+        this.route = route;
+        this.entries = entries;
+        this.callback = callback;
+    }
+
+    void start() {
+        long byteCount = entries.stream().mapToLong(LogPage.Entry::size).sum();
+        route.scheduler().submit(route.liveCopies(), byteCount, completion -> {
+            var countdown = new Countdown(() -> {
+                completion.run();
+                callback.accept(result);
+            });
+            // A client's own copy may have arrived while the transfer was queued.
+            List<Digest> digests = entries.stream()
+                    .map(LogPage.Entry::digest)
+                    .filter(this::isNeeded)
+                    .toList();
+            if (digests.isEmpty()) {
+                route.context().store().awaitWrites(writeResult -> countdown.decrement());
+                return;
+            }
+            route.sendRequest(new FetchBlobs(digests), response -> {
+                if (response instanceof Blobs(List<Blob> blobs)) {
+                    route.context().loop().offload(() -> listIntact(blobs), intact -> storeBlobs(intact, countdown));
+                } else {
+                    countdown.decrement();
+                }
+            });
+        });
+    }
+
+    private boolean isNeeded(Digest digest) {
+        CopyState state = route.context().store().getCopyState(digest);
+        return route.isStorable() && (state == CopyState.ABSENT || state == CopyState.DAMAGED);
+    }
+
+    private static List<Blob> listIntact(List<Blob> blobs) {
+        return blobs.stream()
+                .filter(blob -> Digest.compute(blob.content()).equals(blob.digest()))
+                .toList();
+    }
+
+    private void storeBlobs(List<Blob> blobs, Countdown countdown) {
+        for (Blob blob : route.isStorable() ? blobs : List.<Blob>of()) {
+            countdown.increment();
+            route.context().store().appendBlob(blob.digest(), blob.content(), blobResult -> {
+                if (blobResult == WriteResult.OK) {
+                    route.observer().recordStoredBytes(blob.content().length);
+                } else {
+                    result = blobResult;
+                }
+                countdown.decrement();
+            });
+        }
+        countdown.decrement();
+    }
+}

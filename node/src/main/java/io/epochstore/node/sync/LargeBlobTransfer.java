@@ -1,0 +1,90 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.LogPage;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.node.replica.ChunkedUpload;
+import io.epochstore.store.WriteResult;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Streams one large blob from one source into the store, a few chunks at a time. */
+final class LargeBlobTransfer {
+    private static final int WINDOW_CHUNKS = 4;
+
+    private final TransferRoute route;
+    private final LogPage.Entry entry;
+    private final Consumer<WriteResult> callback;
+
+    /** Begun with the first chunk, so that a queued transfer holds no file. */
+    private @Nullable ChunkedUpload upload;
+
+    private long nextOffset;
+    private boolean isFinished;
+
+    /** {@code callback} receives {@code OK} unless the local store refused the blob. */
+    LargeBlobTransfer(TransferRoute route, LogPage.Entry entry, Consumer<WriteResult> callback) {
+        this.route = route;
+        this.entry = entry;
+        this.callback = callback;
+    }
+
+    void start() {
+        for (int index = 0; index < WINDOW_CHUNKS; index++) {
+            requestNextChunk();
+        }
+    }
+
+    private void requestNextChunk() {
+        if (isFinished || nextOffset >= entry.size()) {
+            return;
+        }
+        long offset = nextOffset;
+        int length = ChunkedUpload.getChunkLength(entry.size(), offset);
+        nextOffset += length;
+        route.scheduler().submit(route.liveCopies(), length, completion -> {
+            if (isFinished || !route.isStorable()) {
+                completion.run();
+                abort(WriteResult.OK);
+                return;
+            }
+            route.sendRequest(new Read(0, entry.digest(), offset, length), response -> {
+                completion.run();
+                if (response instanceof Content content && content.bytes().length == length && !isFinished) {
+                    writeChunk(offset, content.bytes());
+                } else {
+                    abort(WriteResult.OK);
+                }
+            });
+        });
+    }
+
+    private void writeChunk(long offset, byte[] bytes) {
+        ChunkedUpload target =
+                upload != null ? upload : new ChunkedUpload(route.context().store(), entry.digest(), entry.size());
+        upload = target;
+        target.addChunk(offset, bytes, result -> {
+            if (result != WriteResult.OK || !route.isStorable()) {
+                abort(result);
+            } else if (target.isComplete() && !isFinished) {
+                isFinished = true;
+                target.commit(commitResult -> {
+                    route.observer().recordStoredBytes(commitResult == WriteResult.OK ? entry.size() : 0);
+                    callback.accept(commitResult);
+                });
+            } else {
+                requestNextChunk();
+            }
+        });
+    }
+
+    private void abort(WriteResult result) {
+        if (!isFinished) {
+            isFinished = true;
+            if (upload != null) {
+                upload.abort(WriteResult.OVERLOADED);
+            }
+            callback.accept(result);
+        }
+    }
+}

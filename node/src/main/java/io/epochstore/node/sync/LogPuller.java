@@ -1,0 +1,277 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.LedgerRequest.SyncReport;
+import io.epochstore.core.message.Response.LogPages;
+import io.epochstore.core.message.SyncRequest.AnnounceLogs;
+import io.epochstore.core.message.SyncRequest.Cursor;
+import io.epochstore.core.message.SyncRequest.PullLogs;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LocalView;
+import io.epochstore.node.sync.PartitionSync.Source;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The puller's side of P7. Pulls the peers' digest logs, in one request per peer for all partitions, fetches what this
+ * node lacks, and moves the cursors. The same loop completes third copies, catches up, backfills and repairs.
+ */
+public final class LogPuller {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_PEER_BACKOFF_SHIFT = 4;
+    private static final int MAX_GAP_BACKOFF_SHIFT = 7;
+    private static final int MAX_CURSORS_PER_PULL = 256;
+
+    /** A page that lacks more blobs than this needs one of the {@link BackfillSlots}. */
+    private static final int MAX_LACKING_WITHOUT_SLOT = 64;
+
+    /** The pulls from one node. At most one is in flight. */
+    private static final class Peer {
+        final Set<Source> queue = new LinkedHashSet<>();
+        boolean isBusy;
+        int failureCount;
+    }
+
+    private final NodeContext context;
+    private final NamedPartitions namedPartitions;
+    private final BlobFetcher fetcher;
+    private final Runnable reportListener;
+    private final Map<Integer, PartitionSync> partitions = new TreeMap<>();
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final BackfillSlots slots = new BackfillSlots();
+    private long incarnation;
+
+    public LogPuller(
+            NodeContext context, NamedPartitions namedPartitions, BlobFetcher fetcher, Runnable reportListener) {
+        this.context = context;
+        this.namedPartitions = namedPartitions;
+        this.fetcher = fetcher;
+        this.reportListener = reportListener;
+        context.view().addListener(this::followMap);
+    }
+
+    public List<SyncReport> listReports() {
+        return partitions.values().stream()
+                .filter(sync -> sync.getReportEpoch() != 0)
+                .map(sync -> new SyncReport(sync.partition, sync.getReportEpoch()))
+                .toList();
+    }
+
+    /** Summarizes the live copies of the partitions that this node is catching up on. */
+    public IntSummaryStatistics summarizeBackfill() {
+        return partitions.values().stream()
+                .filter(sync -> sync.isInRound() && sync.isCatchingUp())
+                .mapToInt(PartitionSync::getLiveCopies)
+                .summaryStatistics();
+    }
+
+    public void handleAnnouncement(AnnounceLogs announcement) {
+        for (int partition : announcement.partitions()) {
+            PartitionSync sync = partitions.get(partition);
+            Source source = sync == null ? null : sync.findSource(announcement.sourceId());
+            if (source != null) {
+                source.needsPull = true;
+                enqueue(source);
+            }
+        }
+    }
+
+    private void followMap(ClusterMap map) {
+        LocalView view = context.view();
+        long newIncarnation = view.isRegistered() ? view.getSelf().incarnation() : 0;
+        for (PartitionSync sync : List.copyOf(partitions.values())) {
+            if (newIncarnation != incarnation || !view.isCurrentMember(sync.partition)) {
+                sync.cancel();
+                slots.removeCandidate(sync);
+                partitions.remove(sync.partition);
+            }
+        }
+        incarnation = newIncarnation;
+        List<PartitionSync> changed = new ArrayList<>();
+        namedPartitions.forEach(partition -> {
+            if (view.isCurrentMember(partition)) {
+                boolean isNew = !partitions.containsKey(partition);
+                PartitionSync sync = partitions.computeIfAbsent(
+                        partition,
+                        key -> new PartitionSync(partition, view.getSelf().id(), map.getAssignment(partition)));
+                if (sync.update(map)) {
+                    context.store().retainCursors(partition, sync::namesNode);
+                    changed.add(sync);
+                }
+                if (isNew
+                        && sync.isCatchingUp()
+                        && context.store().getLogEnd(partition).equals(LogPosition.START)) {
+                    slots.addCandidate(sync);
+                }
+            }
+        });
+        changed.forEach(this::releaseIdleSlot);
+        assignSlots();
+        changed.forEach(sync -> sync.listSources().forEach(this::enqueue));
+        if (!changed.isEmpty()) {
+            // This node is a source for itself, behind the same fence as any other.
+            NodeInfo self = view.getSelf();
+            context.store()
+                    .awaitWrites(result ->
+                            changed.forEach(sync -> recordEvidence(sync, self.id(), self.incarnation(), map.epoch())));
+        }
+    }
+
+    private void assignSlots() {
+        slots.assignSlots().forEach(sync -> sync.listSources().forEach(this::enqueue));
+    }
+
+    private boolean isPullable(Source source) {
+        return source.needsPull && !source.isBusy && !source.isCancelled() && !slots.isWaiting(source.owner);
+    }
+
+    private void enqueue(Source source) {
+        if (isPullable(source)) {
+            Peer peer = peers.computeIfAbsent(source.nodeId, nodeId -> new Peer());
+            peer.queue.add(source);
+            if (!peer.isBusy) {
+                peer.isBusy = true;
+                context.loop().execute(() -> sendPull(source.nodeId, peer));
+            }
+        }
+    }
+
+    private void sendPull(int peerId, Peer peer) {
+        List<Source> batch = new ArrayList<>();
+        for (Iterator<Source> queued = peer.queue.iterator();
+                queued.hasNext() && batch.size() < MAX_CURSORS_PER_PULL; ) {
+            Source source = queued.next();
+            queued.remove();
+            if (isPullable(source)) {
+                source.needsPull = false;
+                source.isBusy = true;
+                batch.add(source);
+            }
+        }
+        if (batch.isEmpty()) {
+            peers.remove(peerId);
+            return;
+        }
+        ClusterMap map = context.view().getMap();
+        var request = new PullLogs(
+                map.epoch(),
+                context.view().getSelf().id(),
+                batch.stream().map(this::createCursor).toList());
+        context.transport().sendRequest(map.getNode(peerId).endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
+            if (response instanceof LogPages answer && answer.pages().size() == batch.size()) {
+                peer.failureCount = 0;
+                for (int index = 0; index < batch.size(); index++) {
+                    handlePage(batch.get(index), answer, answer.pages().get(index));
+                }
+                sendPull(peerId, peer);
+            } else {
+                long delayNanos = MIN_RETRY_NANOS << Math.min(peer.failureCount++, MAX_PEER_BACKOFF_SHIFT);
+                batch.forEach(source -> finishPull(source, true));
+                context.loop().schedule(delayNanos, () -> sendPull(peerId, peer));
+            }
+        });
+    }
+
+    private Cursor createCursor(Source source) {
+        PartitionSync sync = source.owner;
+        LogPosition start =
+                sync.isDeferred() ? LogPosition.START : context.store().getCursor(sync.partition, source.nodeId);
+        return new Cursor(sync.partition, Objects.requireNonNullElse(source.scanPosition, start), sync.isDeferred());
+    }
+
+    private void handlePage(Source source, LogPages answer, LogPage page) {
+        if (source.isCancelled()) {
+            return;
+        }
+        PartitionSync sync = source.owner;
+        List<LogPage.Entry> lacking = fetcher.listLacking(page.entries());
+        if (lacking.isEmpty()) {
+            completePage(source, answer, page, true);
+            return;
+        }
+        if (lacking.size() > MAX_LACKING_WITHOUT_SLOT) {
+            slots.addCandidate(sync);
+            assignSlots();
+            if (slots.isWaiting(sync)) {
+                finishPull(source, true);
+                return;
+            }
+        }
+        fetcher.fetchBlobs(sync.partition, lacking, source.nodeId, sync.isCatchingUp(), () -> {
+            if (!source.isCancelled()) {
+                completePage(source, answer, page, fetcher.listLacking(lacking).isEmpty());
+            }
+        });
+    }
+
+    private void completePage(Source source, LogPages answer, LogPage page, boolean holdsEveryBlob) {
+        PartitionSync sync = source.owner;
+        source.hasGap |= !holdsEveryBlob && !sync.isDeferred();
+        if (source.hasGap || sync.isDeferred()) {
+            source.scanPosition = page.lastPosition();
+        } else {
+            context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
+        }
+        if (page.isAtEnd() && source.hasGap) {
+            scheduleGapRetry(source);
+        } else if (page.isAtEnd() && !sync.isDeferred()) {
+            source.gapRetryCount = 0;
+            recordEvidence(sync, source.nodeId, answer.incarnation(), answer.epoch());
+        }
+        finishPull(source, !page.isAtEnd());
+    }
+
+    /** Everything reachable after the gap has been copied. A later pull starts at the cursor again. */
+    private void scheduleGapRetry(Source source) {
+        context.loop().schedule(MIN_RETRY_NANOS << Math.min(source.gapRetryCount++, MAX_GAP_BACKOFF_SHIFT), () -> {
+            if (source.hasGap && !source.isBusy) {
+                source.hasGap = false;
+                source.scanPosition = null;
+                source.needsPull = true;
+                enqueue(source);
+            }
+        });
+    }
+
+    private void recordEvidence(PartitionSync sync, int sourceId, long sourceIncarnation, long fenceEpoch) {
+        if (sync.recordEvidence(context.view().getMap(), sourceId, sourceIncarnation, fenceEpoch)) {
+            reportListener.run();
+        }
+    }
+
+    private void finishPull(Source source, boolean needsAnotherPull) {
+        source.isBusy = false;
+        source.needsPull |= needsAnotherPull;
+        enqueue(source);
+        releaseIdleSlot(source.owner);
+    }
+
+    private void releaseIdleSlot(PartitionSync sync) {
+        if (sync.listSources().stream().noneMatch(this::isProgressing) && slots.removeCandidate(sync)) {
+            assignSlots();
+            sync.listSources().forEach(this::enqueue);
+        }
+    }
+
+    /** Whether {@code source} has work left, and a peer that answers. Only that justifies a backfill slot. */
+    private boolean isProgressing(Source source) {
+        Peer peer = peers.get(source.nodeId);
+        boolean isAnswering =
+                (peer == null || peer.failureCount == 0) && !context.suspicion().isSuspected(source.nodeId);
+        return (source.isBusy || source.needsPull) && isAnswering;
+    }
+}

@@ -1,0 +1,137 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Blob;
+import io.epochstore.core.message.Response.Blobs;
+import io.epochstore.core.message.Response.LogPages;
+import io.epochstore.core.message.SyncRequest.Cursor;
+import io.epochstore.core.message.SyncRequest.FetchBlobs;
+import io.epochstore.core.message.SyncRequest.PullLogs;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LocalView;
+import io.epochstore.store.ReadResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The source's side of P7: serves the digest logs, behind the fence of P2, and the blobs that they list. */
+public final class LogServer {
+    private static final int MAX_PAGE_ENTRIES = 1024;
+
+    /** Bounds how long one answer holds the event loop. */
+    private static final int MAX_RESPONSE_ENTRIES = 2048;
+
+    private record Follower(int partition, int nodeId) {}
+
+    private final NodeContext context;
+    private final NamedPartitions namedPartitions;
+
+    /** For each substitute, the end of the log when this node learned of the swap. */
+    private Map<Follower, LogPosition> tailStarts = new HashMap<>();
+
+    public LogServer(NodeContext context, NamedPartitions namedPartitions) {
+        this.context = context;
+        this.namedPartitions = namedPartitions;
+        context.view().addListener(this::recordTailStarts);
+    }
+
+    private void recordTailStarts(ClusterMap map) {
+        Map<Follower, LogPosition> newStarts = new HashMap<>();
+        namedPartitions.forEach(partition -> {
+            Assignment assignment = map.getAssignment(partition);
+            // The log of a node that is being backfilled grows by old blobs, which a substitute must not follow.
+            if (assignment.isFullHolder(context.view().getSelf().id())) {
+                for (int substituteId : assignment.deferredNodeIds()) {
+                    var follower = new Follower(partition, substituteId);
+                    LogPosition start = tailStarts.get(follower);
+                    newStarts.put(
+                            follower, start != null ? start : context.store().getLogEnd(partition));
+                }
+            }
+        });
+        tailStarts = newStarts;
+    }
+
+    public void handlePull(PullLogs request, Consumer<Response> responder) {
+        LocalView view = context.view();
+        view.awaitEpoch(request.epoch(), () -> {
+            if (!view.isAtLeast(request.epoch())) {
+                responder.accept(view.createLagFailure(request.epoch()));
+                return;
+            }
+            long fenceEpoch = view.getReportedEpoch();
+            long incarnation = view.getSelf().incarnation();
+            // The fence: no write of an older epoch is accepted from now on, and those accepted so far get listed.
+            context.store().awaitWrites(result -> responder.accept(readPages(request, fenceEpoch, incarnation)));
+        });
+    }
+
+    private Response readPages(PullLogs request, long fenceEpoch, long incarnation) {
+        List<LogPage> pages = new ArrayList<>(request.cursors().size());
+        int remainingEntries = MAX_RESPONSE_ENTRIES;
+        for (Cursor cursor : request.cursors()) {
+            int partition = cursor.partition();
+            if (partition < 0 || partition >= context.view().getMap().getPartitionCount()) {
+                return context.view().createFailure(ErrorCode.INVALID_REQUEST, "unknown partition=" + partition);
+            }
+            LogPosition position = cursor.position();
+            if (cursor.isTailOnly() && position.equals(LogPosition.START)) {
+                position = tailStarts.getOrDefault(
+                        new Follower(partition, request.pullerId()),
+                        context.store().getLogEnd(partition));
+            }
+            LogPage page = remainingEntries == 0
+                    ? new LogPage(List.of(), position, false)
+                    : context.store().readLog(partition, position, Math.min(remainingEntries, MAX_PAGE_ENTRIES));
+            remainingEntries -= page.entries().size();
+            pages.add(page);
+        }
+        return new LogPages(fenceEpoch, incarnation, pages);
+    }
+
+    public void handleFetch(FetchBlobs request, Consumer<Response> responder) {
+        long totalBytes = request.digests().stream()
+                .mapToLong(digest -> Math.max(0, context.store().getBlobSize(digest)))
+                .sum();
+        if (totalBytes > Limits.CHUNK_BYTES || request.digests().size() > Limits.MAX_MESSAGE_DIGESTS) {
+            responder.accept(context.view()
+                    .createFailure(
+                            ErrorCode.TOO_LARGE,
+                            "digestCount=%d with totalBytes=%d exceeds one message"
+                                    .formatted(request.digests().size(), totalBytes)));
+            return;
+        }
+        ReadResult[] results = new ReadResult[request.digests().size()];
+        var countdown = new Countdown(() -> responder.accept(collectBlobs(request.digests(), results)));
+        for (int index = 0; index < results.length; index++) {
+            int resultIndex = index;
+            countdown.increment();
+            context.store().readBlob(request.digests().get(index), 0, Limits.CHUNK_BYTES, result -> {
+                results[resultIndex] = result;
+                countdown.decrement();
+            });
+        }
+        countdown.decrement();
+    }
+
+    private Response collectBlobs(List<Digest> digests, ReadResult[] results) {
+        List<Blob> blobs = new ArrayList<>(results.length);
+        for (int index = 0; index < results.length; index++) {
+            if (results[index] instanceof ReadResult.Found found) {
+                blobs.add(new Blob(digests.get(index), found.bytes()));
+            } else if (results[index] == ReadResult.Miss.OVERLOADED) {
+                return context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full");
+            }
+        }
+        return new Blobs(blobs);
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.node.membership.LocalView;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Tracks the partitions whose sets name this node, without a look into every assignment at every epoch. */
+public final class NamedPartitions {
+    private final BitSet partitions = new BitSet();
+    private List<Assignment> knownAssignments = List.of();
+
+    /** The first listener of the view, so the others see the result. */
+    @SuppressWarnings("ReferenceEquality") // A delta keeps the instances of the assignments that it does not change.
+    public void update(LocalView view) {
+        if (!view.hasPlacement()) {
+            partitions.clear();
+            knownAssignments = List.of();
+            return;
+        }
+        List<Assignment> assignments = view.getMap().assignments();
+        int selfId = view.getSelf().id();
+        for (int partition = 0; assignments != knownAssignments && partition < assignments.size(); partition++) {
+            Assignment assignment = assignments.get(partition);
+            if (knownAssignments.isEmpty() || assignment != knownAssignments.get(partition)) {
+                partitions.set(partition, assignment.namesNode(selfId));
+            }
+        }
+        knownAssignments = assignments;
+    }
+
+    void forEach(IntConsumer action) {
+        partitions.stream().forEach(action);
+    }
+}

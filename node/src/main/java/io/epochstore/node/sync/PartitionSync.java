@@ -1,0 +1,180 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CoverRule;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReportRule;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P7 for one partition of which this node is a current member: how far it has pulled each source, and when that is the
+ * evidence for a report.
+ *
+ * <p>A round collects evidence for one epoch. It starts again when the assignment or one of its nodes changes, so the
+ * present map always agrees with the round's on everything that the cover rule reads.
+ */
+final class PartitionSync {
+    /** This node's progress through one peer's log of the partition. */
+    static final class Source {
+        final PartitionSync owner;
+        final int nodeId;
+        final long incarnation;
+
+        /** Whether the log may have entries that were not pulled. */
+        boolean needsPull = true;
+
+        /** Whether a pull, or the fetch of its page, is in progress. */
+        boolean isBusy;
+
+        /** The position of a pull that runs ahead of the durable cursor: past a gap, or as a substitute. */
+        @Nullable
+        LogPosition scanPosition;
+
+        /** Whether the scan has passed a blob that could not be fetched. The cursor stays before it. */
+        boolean hasGap;
+
+        int gapRetryCount;
+
+        Source(PartitionSync owner, NodeInfo node) {
+            this.owner = owner;
+            this.nodeId = node.id();
+            this.incarnation = node.incarnation();
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean isCancelled() {
+            return owner.sources.get(nodeId) != this;
+        }
+    }
+
+    final int partition;
+    private final int selfId;
+    private final Map<Integer, Source> sources = new TreeMap<>();
+    private final Set<Integer> pulledSourceIds = new HashSet<>();
+
+    private Assignment assignment;
+    private List<NodeInfo> namedNodes = List.of();
+    private int liveCopies;
+
+    /** The epoch for which evidence is being collected, or 0. */
+    private long roundEpoch;
+
+    /** The epoch of the report that the map does not reflect yet, or 0. */
+    private long reportEpoch;
+
+    PartitionSync(int partition, int selfId, Assignment assignment) {
+        this.partition = partition;
+        this.selfId = selfId;
+        this.assignment = assignment;
+    }
+
+    /** Follows {@code map}, and returns whether the assignment or its nodes changed. */
+    boolean update(ClusterMap map) {
+        Assignment newAssignment = map.getAssignment(partition);
+        List<NodeInfo> newNamedNodes =
+                newAssignment.listNamedNodeIds().stream().map(map::getNode).toList();
+        if (newAssignment.equals(assignment) && newNamedNodes.equals(namedNodes)) {
+            return false;
+        }
+        if (newAssignment.isDeferred(selfId) != isDeferred()) {
+            sources.clear();
+        }
+        assignment = newAssignment;
+        namedNodes = newNamedNodes;
+        liveCopies = map.countLiveCopies(assignment);
+        if (reportEpoch != 0 && !ReportRule.isReportRelevant(map, assignment, selfId, reportEpoch)) {
+            reportEpoch = 0;
+        }
+        pulledSourceIds.clear();
+        boolean needsRound =
+                !isDeferred() && reportEpoch == 0 && ReportRule.isReportRelevant(map, assignment, selfId, map.epoch());
+        roundEpoch = needsRound ? map.epoch() : 0;
+        updateSources();
+        return true;
+    }
+
+    private void updateSources() {
+        // A substitute follows only full holders: the log of any other node grows by old blobs.
+        List<NodeInfo> peers = namedNodes.stream()
+                .filter(node -> node.id() != selfId && (!isDeferred() || assignment.isFullHolder(node.id())))
+                .toList();
+        sources.values()
+                .removeIf(source -> peers.stream()
+                        .noneMatch(peer -> peer.id() == source.nodeId && peer.incarnation() == source.incarnation));
+        for (NodeInfo peer : peers) {
+            Source source = sources.computeIfAbsent(peer.id(), nodeId -> new Source(this, peer));
+            source.needsPull |= roundEpoch != 0;
+        }
+    }
+
+    void cancel() {
+        sources.clear();
+        roundEpoch = 0;
+        reportEpoch = 0;
+    }
+
+    /**
+     * Records that this node holds everything that {@code sourceId}, which may be this node, had listed behind the fence
+     * of {@code fenceEpoch}. Returns whether that completes the round.
+     */
+    boolean recordEvidence(ClusterMap map, int sourceId, long sourceIncarnation, long fenceEpoch) {
+        if (roundEpoch == 0
+                || fenceEpoch < roundEpoch
+                || sourceIncarnation != map.getNode(sourceId).incarnation()) {
+            return false;
+        }
+        pulledSourceIds.add(sourceId);
+        if (!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)) {
+            return false;
+        }
+        reportEpoch = roundEpoch;
+        roundEpoch = 0;
+        return true;
+    }
+
+    Collection<Source> listSources() {
+        return sources.values();
+    }
+
+    @Nullable
+    Source findSource(int nodeId) {
+        return sources.get(nodeId);
+    }
+
+    boolean isDeferred() {
+        return assignment.isDeferred(selfId);
+    }
+
+    boolean isInRound() {
+        return roundEpoch != 0;
+    }
+
+    /** Whether the node is copying what it missed, as opposed to third copies of new writes. */
+    boolean isCatchingUp() {
+        return !isDeferred()
+                && (!assignment.isFullHolder(selfId)
+                        || assignment.previous().stream()
+                                .anyMatch(set ->
+                                        !set.contains(selfId) && assignment.getSyncedEpoch(selfId) < set.endEpoch()));
+    }
+
+    boolean namesNode(int nodeId) {
+        return assignment.namesNode(nodeId);
+    }
+
+    int getLiveCopies() {
+        return liveCopies;
+    }
+
+    long getReportEpoch() {
+        return reportEpoch;
+    }
+}

@@ -1,0 +1,35 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.node.NodeContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Where a transfer fetches from, and how it is scheduled. */
+record TransferRoute(
+        NodeContext context,
+        TransferScheduler scheduler,
+        int partition,
+        int liveCopies,
+        NodeInfo source,
+        BlobFetcher.Observer observer) {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Whether fetched bytes may be stored. A partition that no set names may be released at any time (P10). */
+    boolean isStorable() {
+        return context.view().isNamedBy(partition);
+    }
+
+    void sendRequest(Request request, Consumer<Response> handler) {
+        context.transport().sendRequest(source.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
+            if (response instanceof Response.Failure failure && failure.code() != ErrorCode.DAMAGED_COPY) {
+                observer.recordSourceFailure(source.id());
+            }
+            handler.accept(response);
+        });
+    }
+}
