@@ -1,0 +1,12 @@
+package io.epochstore.client;
+
+import io.epochstore.core.Digest;
+
+/** The blob was not saved when the read began. This is a proven answer, never the result of an outage. */
+public final class BlobNotFoundException extends EpochstoreException {
+    private static final long serialVersionUID = 1;
+
+    BlobNotFoundException(Digest digest) {
+        super("no blob has digest=" + digest);
+    }
+}

@@ -1,0 +1,16 @@
+package io.epochstore.client;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the bytes of a download in order, on the client's loop. */
+public interface BlobSink {
+    /** Called once, before any chunk, with the size of the whole blob. */
+    default void beginBlob(long size) {}
+
+    /**
+     * Takes the next bytes. The download reads only a few chunks ahead, and delivers none, until the sink calls {@code
+     * callback}: once, on the loop, now or later, with null to continue or with an error to end the download.
+     */
+    void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback);
+}

@@ -1,0 +1,204 @@
+package io.epochstore.client;
+
+import io.epochstore.core.Digest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The thread-safe client of an Epochstore cluster. One instance serves a whole process.
+ *
+ * <p>A blocking call throws {@link BlobNotFoundException} or {@link OperationFailedException}, and a future completes with
+ * them. A local file error is an {@link UncheckedIOException}. Futures may complete on an I/O thread, so their dependent
+ * actions must not block.
+ */
+public final class EpochstoreClient implements AutoCloseable {
+    private static final Executor BLOCKING_EXECUTOR = Thread::startVirtualThread;
+
+    private final LoopPool pool;
+
+    EpochstoreClient(LoopPool pool) {
+        this.pool = pool;
+    }
+
+    public static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /** Saves {@code content}, which the caller must not modify before the call completes. */
+    public PutResult.Saved put(byte[] content) {
+        return pool.awaitResult(() -> putAsync(content));
+    }
+
+    public CompletableFuture<PutResult.Saved> putAsync(byte[] content) {
+        return submitOperation(
+                (loop, callback) -> loop.client().put(content, callback), EpochstoreClient::requireSaved);
+    }
+
+    /** Saves a regular file of any size, in bounded memory. */
+    public PutResult.Saved put(Path file) {
+        return pool.awaitResult(() -> submitFile(file));
+    }
+
+    public CompletableFuture<PutResult.Saved> putAsync(Path file) {
+        return CompletableFuture.supplyAsync(() -> put(file), BLOCKING_EXECUTOR);
+    }
+
+    /** Returns a blob's verified content. */
+    public byte[] get(Digest digest) {
+        return pool.awaitResult(() -> getAsync(digest));
+    }
+
+    public CompletableFuture<byte[]> getAsync(Digest digest) {
+        return getRangeAsync(digest, 0, Long.MAX_VALUE);
+    }
+
+    /** Downloads a blob and returns its size. {@code file} is replaced only once the whole blob is verified. */
+    public long get(Digest digest, Path file) {
+        Path temporaryFile = file.resolveSibling(".epochstore-" + UUID.randomUUID() + ".part");
+        try {
+            try {
+                long size;
+                try (OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW)) {
+                    size = get(digest, output);
+                }
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+                return size;
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write file=%s: %s".formatted(file, e), e);
+        }
+    }
+
+    public CompletableFuture<Long> getAsync(Digest digest, Path file) {
+        return CompletableFuture.supplyAsync(() -> get(digest, file), BLOCKING_EXECUTOR);
+    }
+
+    /** Streams a blob and returns its size. The last bytes are written only if the whole blob matches its digest. */
+    public long get(Digest digest, OutputStream output) {
+        return pool.awaitResult(() -> getAsync(digest, output));
+    }
+
+    public CompletableFuture<Long> getAsync(Digest digest, OutputStream output) {
+        return submitOperation(
+                (loop, callback) -> loop.client()
+                        .download(
+                                digest,
+                                0,
+                                Long.MAX_VALUE,
+                                new StreamSink(loop.eventLoop(), BLOCKING_EXECUTOR, output),
+                                callback),
+                (GetResult result) -> requireFound(digest, result).size());
+    }
+
+    /** Returns up to {@code maxLength} bytes from {@code offset}; none if {@code offset} is past the end. */
+    public byte[] getRange(Digest digest, long offset, long maxLength) {
+        return pool.awaitResult(() -> getRangeAsync(digest, offset, maxLength));
+    }
+
+    public CompletableFuture<byte[]> getRangeAsync(Digest digest, long offset, long maxLength) {
+        return submitOperation(
+                (loop, callback) -> loop.client().getRange(digest, offset, maxLength, callback),
+                (GetResult result) -> requireFound(digest, result).content());
+    }
+
+    /** Returns a blob's size. Use {@link #findMissing} to decide whether an upload can be skipped. */
+    public long getSize(Digest digest) {
+        return pool.awaitResult(() -> getSizeAsync(digest));
+    }
+
+    public CompletableFuture<Long> getSizeAsync(Digest digest) {
+        return submitOperation(
+                (loop, callback) -> loop.client().getSize(digest, callback),
+                (GetResult result) -> requireFound(digest, result).size());
+    }
+
+    /** Returns which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. All others are saved. */
+    public ExistenceResult.Checked findMissing(List<Digest> digests) {
+        return pool.awaitResult(() -> findMissingAsync(digests));
+    }
+
+    public CompletableFuture<ExistenceResult.Checked> findMissingAsync(List<Digest> digests) {
+        List<Digest> copy = List.copyOf(digests);
+        return submitOperation(
+                (loop, callback) -> loop.client().findMissing(copy, callback), EpochstoreClient::requireChecked);
+    }
+
+    /** Returns the I/O threads, for a caller such as a load generator that runs its own code on them. */
+    public List<ClientLoop> listLoops() {
+        return pool.listLoops();
+    }
+
+    /** Waits up to a second for operations and third copies in progress, and then fails those that remain. */
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    private <R, T> CompletableFuture<T> submitOperation(
+            BiConsumer<ClientLoop, Consumer<R>> operation, Function<R, T> converter) {
+        try {
+            return pool.submitOperation(operation, converter);
+        } catch (OperationFailedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<PutResult.Saved> submitFile(Path file) {
+        try {
+            // A pipe or device reports size 0, and would be saved as the empty blob.
+            if (Files.exists(file) && !Files.isRegularFile(file)) {
+                throw new IOException("not a regular file");
+            }
+            FileChannel channel = FileChannel.open(file);
+            try {
+                long size = channel.size();
+                return pool.submitOperation(
+                        (loop, callback) ->
+                                loop.client().put(new FileSource(loop.eventLoop(), channel, size), callback),
+                        EpochstoreClient::requireSaved);
+            } catch (IOException | OperationFailedException e) {
+                channel.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read file=%s: %s".formatted(file, e), e);
+        }
+    }
+
+    private static PutResult.Saved requireSaved(PutResult result) {
+        return switch (result) {
+            case PutResult.Saved saved -> saved;
+            case Failed failed -> throw new OperationFailedException(failed);
+        };
+    }
+
+    private static GetResult.Found requireFound(Digest digest, GetResult result) {
+        return switch (result) {
+            case GetResult.Found found -> found;
+            case GetResult.NotFound _ -> throw new BlobNotFoundException(digest);
+            case Failed failed -> throw new OperationFailedException(failed);
+        };
+    }
+
+    private static ExistenceResult.Checked requireChecked(ExistenceResult result) {
+        return switch (result) {
+            case ExistenceResult.Checked checked -> checked;
+            case Failed failed -> throw new OperationFailedException(failed);
+        };
+    }
+}

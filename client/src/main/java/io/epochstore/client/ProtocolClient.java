@@ -1,0 +1,190 @@
+package io.epochstore.client;
+
+import io.epochstore.client.operation.ExistenceBatch;
+import io.epochstore.client.operation.OperationContext;
+import io.epochstore.client.operation.Transfers;
+import io.epochstore.client.operation.WriteOperation;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client protocol on one {@link EventLoop}, with callbacks. Applications use {@link EpochstoreClient}; the HTTP gateway,
+ * the benchmark and the simulator use this class directly.
+ *
+ * <p>Every method must be called on the loop. A callback runs exactly once, on the loop, and must not throw. The caller must
+ * not modify an array that it has passed in.
+ */
+public final class ProtocolClient {
+    private final EventLoop loop;
+    private final ClientConfig config;
+    private final OperationContext context;
+    private final Transfers transfers;
+
+    /**
+     * Creates a client, which fetches the map when it first needs it.
+     *
+     * @param isSuspected whether reads should avoid the node with this ID
+     */
+    public ProtocolClient(EventLoop loop, Transport transport, ClientConfig config, IntPredicate isSuspected) {
+        this.loop = loop;
+        this.config = config;
+        context = new OperationContext(loop, transport, config, isSuspected);
+        transfers = new Transfers(context);
+    }
+
+    /** Returns the epoch of the client's map, or 0 if it has none. */
+    public long getEpoch() {
+        return context.getRouter().getEpoch();
+    }
+
+    public @Nullable ClusterMap findMap() {
+        return context.getRouter().findMap();
+    }
+
+    /** Adopts {@code map} if it is newer, which saves a client inside a storage node from fetching it. */
+    public void adoptMap(ClusterMap map) {
+        context.getRouter().adoptMap(map);
+    }
+
+    /** Returns the number of operations in progress, which includes writes that only await their third copy. */
+    public int getOperationCount() {
+        return context.getOperationCount();
+    }
+
+    public void put(byte[] content, Consumer<PutResult> callback) {
+        if (content.length <= Limits.MAX_INLINE_BYTES) {
+            put(Digest.compute(content), content, callback);
+        } else {
+            put(BlobSource.fromBytes(content), callback);
+        }
+    }
+
+    /** Reads {@code source} once to hash it, and again for each replica that lacks the blob. */
+    public void put(BlobSource source, Consumer<PutResult> callback) {
+        if (admitWrite(source, callback)) {
+            transfers.computeDigest(
+                    source,
+                    digest -> WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback),
+                    error -> failWrite(source, error, callback));
+        }
+    }
+
+    /** See {@link #put(Digest, BlobSource, Consumer)}. */
+    public void put(Digest digest, byte[] content, Consumer<PutResult> callback) {
+        put(digest, BlobSource.fromBytes(content), callback);
+    }
+
+    /**
+     * Writes content whose digest the caller has computed. A replica verifies the content that it receives. But above {@link
+     * Limits#MAX_INLINE_BYTES} it receives none if it holds {@code digest} already, so a caller that must detect every
+     * mismatch hashes the content itself.
+     */
+    public void put(Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        if (admitWrite(source, callback)) {
+            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback);
+        }
+    }
+
+    /** Writes with {@code epoch} and does not retry, so an old epoch gets the replicas' {@code STALE_EPOCH}. */
+    public void putAtEpoch(long epoch, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        if (epoch < 0) {
+            failWrite(source, new Failed(ErrorCode.INVALID_REQUEST, "epoch=%d is negative".formatted(epoch)), callback);
+        } else if (admitWrite(source, callback)) {
+            WriteOperation.startWrite(context, digest, source, epoch, callback);
+        }
+    }
+
+    /** Reads a whole blob into memory, and verifies it. */
+    public void get(Digest digest, Consumer<GetResult> callback) {
+        getRange(digest, 0, Long.MAX_VALUE, callback);
+    }
+
+    /** Reads a range into memory, on the terms of {@link #download}. */
+    public void getRange(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
+        if (admitRange(offset, maxLength, callback)) {
+            transfers.readBytes(digest, offset, maxLength, callback);
+        }
+    }
+
+    /** Reads a blob's size. Like any read, it does not prove that the blob is saved. */
+    public void getSize(Digest digest, Consumer<GetResult> callback) {
+        if (admitOperation(callback)) {
+            transfers.readSize(digest, callback);
+        }
+    }
+
+    /**
+     * Streams up to {@code maxLength} bytes from {@code offset} to {@code sink}; none if {@code offset} is past the end. A
+     * whole blob is verified against its digest before the sink gets the last chunk. A part of a large blob is protected
+     * only by the node's checksums.
+     */
+    public void download(Digest digest, long offset, long maxLength, BlobSink sink, Consumer<GetResult> callback) {
+        if (admitRange(offset, maxLength, callback)) {
+            transfers.download(digest, offset, maxLength, sink, callback);
+        }
+    }
+
+    /** Checks which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. */
+    public void findMissing(List<Digest> digests, Consumer<ExistenceResult> callback) {
+        if (digests.size() > Limits.MAX_BATCH_DIGESTS) {
+            String message =
+                    "digestCount=%d exceeds the limit of %d".formatted(digests.size(), Limits.MAX_BATCH_DIGESTS);
+            refuseOperation(new Failed(ErrorCode.TOO_LARGE, message), callback);
+        } else if (admitOperation(callback)) {
+            ExistenceBatch.startBatch(context, digests, callback);
+        }
+    }
+
+    private boolean admitWrite(BlobSource source, Consumer<PutResult> callback) {
+        if (source.getSize() > Limits.MAX_BLOB_BYTES) {
+            String message = "size=%d exceeds the limit of %d bytes".formatted(source.getSize(), Limits.MAX_BLOB_BYTES);
+            failWrite(source, new Failed(ErrorCode.TOO_LARGE, message), callback);
+            return false;
+        }
+        if (!admitOperation(callback)) {
+            source.close();
+            return false;
+        }
+        return true;
+    }
+
+    private boolean admitRange(long offset, long maxLength, Consumer<GetResult> callback) {
+        if (offset < 0 || maxLength < 0) {
+            String message = "offset=%d and maxLength=%d must not be negative".formatted(offset, maxLength);
+            refuseOperation(new Failed(ErrorCode.INVALID_REQUEST, message), callback);
+            return false;
+        }
+        return admitOperation(callback);
+    }
+
+    private boolean admitOperation(Consumer<? super Failed> callback) {
+        if (context.getOperationCount() >= config.maxOperationCount()) {
+            refuseOperation(createOverloadError(config.maxOperationCount()), callback);
+            return false;
+        }
+        return true;
+    }
+
+    static Failed createOverloadError(int maxOperationCount) {
+        return new Failed(
+                ErrorCode.OVERLOADED,
+                "the client has maxOperationCount=" + maxOperationCount + " operations in flight");
+    }
+
+    private void failWrite(BlobSource source, Failed error, Consumer<PutResult> callback) {
+        source.close();
+        refuseOperation(error, callback);
+    }
+
+    private void refuseOperation(Failed error, Consumer<? super Failed> callback) {
+        loop.execute(() -> callback.accept(error));
+    }
+}

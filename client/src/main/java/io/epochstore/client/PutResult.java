@@ -1,0 +1,13 @@
+package io.epochstore.client;
+
+import io.epochstore.core.Digest;
+
+/** The outcome of a write. */
+public sealed interface PutResult permits PutResult.Saved, Failed {
+    /**
+     * Two current members acknowledged the blob in {@code epoch} (P3).
+     *
+     * @param wasAlreadySaved whether both of them held it before
+     */
+    record Saved(Digest digest, long size, long epoch, boolean wasAlreadySaved) implements PutResult {}
+}

@@ -1,0 +1,135 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine that runs until it has an answer or its deadline passes. Responses and new maps advance it. While it is
+ * unfinished it also gets ticks, at doubling intervals, on which it hedges and retries.
+ */
+abstract class Operation {
+    private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** From this tick on an operation is stalled: it asks for a newer map and spares no node. */
+    private static final int STALLED_TICK_COUNT = 4;
+
+    /** The errors that tell the caller more than {@code UNAVAILABLE} does, least telling first. */
+    private static final List<ErrorCode> TELLING_CODES =
+            List.of(ErrorCode.DAMAGED_COPY, ErrorCode.UNAUTHORIZED, ErrorCode.NO_SPACE, ErrorCode.NO_QUORUM);
+
+    final OperationContext context;
+    final long startNanos;
+
+    private final TickQueue tickQueue;
+    private int tickCount;
+    private boolean isFinished;
+    private @Nullable Failure mostTellingFailure;
+
+    Operation(OperationContext context, TickQueue tickQueue) {
+        this.context = context;
+        this.tickQueue = tickQueue;
+        startNanos = context.loop.readNanos();
+    }
+
+    /** Does whatever the newest map and the responses so far permit. Never called once the operation has finished. */
+    abstract void advance();
+
+    abstract void handleTick();
+
+    /** Finishes the operation with {@code failure}, which is the most telling one that it has seen. */
+    abstract void handleDeadline(Failure failure);
+
+    long getDeadlineNanos() {
+        return startNanos + context.timeoutNanos;
+    }
+
+    final void start() {
+        context.addOperationCount(1);
+        tickQueue.addOperation(this);
+        advance();
+    }
+
+    final boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Whether the operation has had a tick. */
+    final boolean isOverdue() {
+        return tickCount > 0;
+    }
+
+    final boolean isStalled() {
+        return tickCount >= STALLED_TICK_COUNT;
+    }
+
+    final void markFinished() {
+        if (isFinished) {
+            throw new IllegalStateException("the operation has finished twice");
+        }
+        isFinished = true;
+        context.addOperationCount(-1);
+        context.removeMapWaiter(this);
+    }
+
+    /** Has {@link #advance} called when the next map is adopted. */
+    final void awaitNewMap() {
+        context.addMapWaiter(this);
+        context.router.refreshMap();
+    }
+
+    final void recordFailure(Failure failure) {
+        if (mostTellingFailure == null
+                || TELLING_CODES.indexOf(failure.code()) >= TELLING_CODES.indexOf(mostTellingFailure.code())) {
+            mostTellingFailure = failure;
+        }
+    }
+
+    /** Returns {@code response} as a failure, which it is if the caller did not expect its type. */
+    static Failure convertToFailure(Response response) {
+        return response instanceof Failure failure
+                ? failure
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "unexpected response type=" + response.getClass().getSimpleName());
+    }
+
+    final Failure getMostTellingFailure() {
+        ClusterMap map = context.router.findMap();
+        if (map == null) {
+            Failure cause = Objects.requireNonNullElse(
+                    context.router.findMapFailure(), new Failure(ErrorCode.UNAVAILABLE, "no seed has one or answers"));
+            return new Failure(cause.code(), "cannot get the cluster map: " + cause.message());
+        }
+        if (!map.hasPlacement()) {
+            return new Failure(ErrorCode.UNAVAILABLE, "the cluster has no placement until three nodes are added");
+        }
+        return Objects.requireNonNullElse(
+                mostTellingFailure, new Failure(ErrorCode.UNAVAILABLE, "too few replicas are live and answer"));
+    }
+
+    final void runTick() {
+        if (isFinished) {
+            return;
+        }
+        long remainingNanos = getDeadlineNanos() - context.loop.readNanos();
+        if (remainingNanos <= 0) {
+            handleDeadline(getMostTellingFailure());
+            return;
+        }
+        long intervalNanos = Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
+        // Jitter keeps the retries of operations that failed together from arriving together.
+        intervalNanos -= context.loop.getRandom().nextLong(intervalNanos / 4);
+        context.loop.schedule(Math.min(intervalNanos, remainingNanos), this::runTick);
+        tickCount++;
+        if (isStalled() || context.router.isMapBehind()) {
+            awaitNewMap();
+        }
+        handleTick();
+    }
+}

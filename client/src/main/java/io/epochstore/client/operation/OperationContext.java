@@ -1,0 +1,85 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.routing.Router;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+
+/** What the operations of one client share. Confined to the client's loop. */
+public final class OperationContext {
+    /** The chunks that all transfers together may hold beyond the one that each of them is guaranteed. */
+    private static final int MAX_READ_AHEAD_CHUNKS = 48;
+
+    private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long BULK_READ_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    final EventLoop loop;
+    final Router router;
+    final long timeoutNanos;
+    final TickQueue smallReadTicks;
+    final TickQueue bulkReadTicks;
+    final TickQueue writeTicks;
+
+    private final Set<Operation> mapWaiters = new LinkedHashSet<>();
+    private int operationCount;
+    private int readAheadChunkCount;
+
+    public OperationContext(EventLoop loop, Transport transport, ClientConfig config, IntPredicate isSuspected) {
+        this.loop = loop;
+        timeoutNanos = config.timeout().toNanos();
+        router = new Router(loop, transport, config.seeds(), isSuspected, this::wakeMapWaiters);
+        smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
+        bulkReadTicks = new TickQueue(loop, () -> BULK_READ_TICK_NANOS);
+        writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);
+    }
+
+    public Router getRouter() {
+        return router;
+    }
+
+    /** Returns the number of operations and transfers in progress, those in the background included. */
+    public int getOperationCount() {
+        return operationCount;
+    }
+
+    void addOperationCount(int countChange) {
+        operationCount += countChange;
+    }
+
+    void addMapWaiter(Operation operation) {
+        mapWaiters.add(operation);
+    }
+
+    void removeMapWaiter(Operation operation) {
+        if (!mapWaiters.isEmpty()) {
+            mapWaiters.remove(operation);
+        }
+    }
+
+    boolean tryAcquireReadAheadChunk() {
+        if (readAheadChunkCount >= MAX_READ_AHEAD_CHUNKS) {
+            return false;
+        }
+        readAheadChunkCount++;
+        return true;
+    }
+
+    void releaseReadAheadChunks(int chunkCount) {
+        readAheadChunkCount -= chunkCount;
+    }
+
+    private void wakeMapWaiters() {
+        List<Operation> waiters = List.copyOf(mapWaiters);
+        mapWaiters.clear();
+        for (Operation waiter : waiters) {
+            if (!waiter.isFinished()) {
+                waiter.advance();
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.GetResult;
+import io.epochstore.client.operation.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.Lane;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
+ *
+ * <p>It asks the most likely holder first, and one more node after each failure or tick. After the first "absent" it asks
+ * all healthy nodes of all sets at once. Avoided nodes and then the seeds come last.
+ */
+final class ReadOperation extends LookupOperation {
+    private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int MAX_SEEDS_PER_TICK = 4;
+
+    /** Weights of the criteria by which a node is chosen. The number of its pending reads has weight 1. */
+    private static final long AVOIDED_COST = 1L << 40;
+
+    private static final long NOT_PREFERRED_COST = 1L << 36;
+    private static final long RANK_COST = 1L << 32;
+
+    private final ReadQuery query;
+    private final @Nullable Peer preferredHolder;
+    private final BiConsumer<GetResult, @Nullable Peer> callback;
+    private @Nullable ReplicaAnswers answers;
+    private int askedSeedCount;
+
+    /** Creates a read whose {@code callback} gets the result and, if the blob was found, the node that served it. */
+    ReadOperation(
+            OperationContext context,
+            ReadQuery query,
+            @Nullable Peer preferredHolder,
+            BiConsumer<GetResult, @Nullable Peer> callback) {
+        super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
+        this.query = query;
+        this.preferredHolder = preferredHolder;
+        this.callback = callback;
+    }
+
+    @Override
+    void advance() {
+        if (answers == null || answers.route.getEpoch() != context.router.getEpoch()) {
+            Route route = context.router.findRoute(query.digest());
+            if (route == null) {
+                awaitNewMap();
+            } else {
+                answers = new ReplicaAnswers(route);
+                askBestNode(answers);
+            }
+            return;
+        }
+        if (answers.countAnswers(Answer.ABSENT) > 0) {
+            if (checkAbsence(answers)) {
+                finish(new GetResult.NotFound(), null);
+                return;
+            }
+            askRemainingNodes(answers, isStalled());
+        }
+        if (!answers.expectsPromptAnswer() && !answers.isCoveredByAbsent()) {
+            askBestNode(answers);
+        }
+    }
+
+    @Override
+    void handleTick() {
+        permitFreshEpochRetry();
+        if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
+            hedge(answers);
+        }
+        advance();
+        if (isStalled() && !isFinished()) {
+            askSeeds();
+        }
+    }
+
+    @Override
+    void handleDeadline(Failure failure) {
+        finish(createLookupError(failure), null);
+    }
+
+    private void hedge(ReplicaAnswers current) {
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (current.getAnswer(index) == Answer.PENDING) {
+                current.route.getPeer(index).checkSilence();
+            }
+        }
+        if (isStalled() || current.countAnswers(Answer.UNASKED) == 0) {
+            current.resetFailures();
+        }
+        if (isStalled()) {
+            askRemainingNodes(current, true);
+        } else if (current.countAnswers(Answer.ABSENT) == 0
+                && current.expectsPromptAnswer()
+                && context.router.getHedgePolicy().tryAcquireHedge()) {
+            // Only a hedge against a responsive node needs the budget. Leaving a silent one is failover, in advance().
+            askBestNode(current);
+        }
+    }
+
+    /** Asks the unasked node with the lowest cost. The random start spreads a hot blob over its replicas. */
+    private void askBestNode(ReplicaAnswers current) {
+        Route route = current.route;
+        int peerCount = route.getPeerCount();
+        int startIndex = context.loop.getRandom().nextInt(ReplicaSet.SIZE);
+        int bestIndex = -1;
+        long bestCost = Long.MAX_VALUE;
+        for (int step = 0; step < peerCount; step++) {
+            int index = (startIndex + step) % peerCount;
+            if (current.getAnswer(index) == Answer.UNASKED) {
+                Peer peer = route.getPeer(index);
+                long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
+                        + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
+                        + route.getRank(index) * RANK_COST
+                        + peer.getPendingReadCount();
+                if (cost < bestCost) {
+                    bestCost = cost;
+                    bestIndex = index;
+                }
+            }
+        }
+        if (bestIndex >= 0) {
+            askNode(current, bestIndex);
+        }
+    }
+
+    private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (current.getAnswer(index) == Answer.UNASKED && (includesAvoided || !current.route.isAvoided(index))) {
+                askNode(current, index);
+            }
+        }
+    }
+
+    private void askNode(ReplicaAnswers current, int index) {
+        Peer peer = current.route.getPeer(index);
+        current.setAnswer(index, Answer.PENDING);
+        sendQuery(peer, current.route.getEpoch(), response -> {
+            if (isFinished() || acceptContent(peer, response)) {
+                return;
+            }
+            boolean isAbsent = response instanceof Absent(long epoch) && checkEpoch(epoch, current.route);
+            current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
+            advance();
+        });
+    }
+
+    /** A seed may hold the blob even if the map is stale or missing. Its "absent" proves nothing. */
+    private void askSeeds() {
+        List<Peer> seeds = context.router.listSeeds();
+        for (int count = Math.min(seeds.size(), MAX_SEEDS_PER_TICK); count > 0; count--) {
+            Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
+            sendQuery(seed, context.router.getEpoch(), response -> {
+                if (!isFinished() && response instanceof Content) {
+                    acceptContent(seed, response);
+                }
+            });
+        }
+    }
+
+    private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
+        if (query instanceof ReadQuery.Range) {
+            peer.sendRequest(Lane.BULK, query.createRequest(epoch), BULK_TIMEOUT_NANOS, handler);
+        } else {
+            peer.sendRead(query.createRequest(epoch), REQUEST_TIMEOUT_NANOS, handler);
+        }
+    }
+
+    /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */
+    private boolean acceptContent(Peer peer, Response response) {
+        if (response instanceof Content content) {
+            if (query.isValid(content)) {
+                finish(new GetResult.Found(content.size(), content.bytes()), peer);
+                return true;
+            }
+            recordFailure(new Failure(
+                    ErrorCode.DAMAGED_COPY,
+                    "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));
+        } else if (!(response instanceof Absent)) {
+            recordFailure(convertToFailure(response));
+        }
+        return false;
+    }
+
+    private void finish(GetResult result, @Nullable Peer holder) {
+        markFinished();
+        callback.accept(result, holder);
+    }
+}

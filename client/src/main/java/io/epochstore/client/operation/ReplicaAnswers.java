@@ -1,0 +1,121 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.map.CoverRule;
+import io.epochstore.core.map.ReplicaSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes of one route have said about one digest, at exactly the route's epoch, and what that proves. */
+final class ReplicaAnswers {
+    /** The state of one node. */
+    enum Answer {
+        UNASKED,
+        PENDING,
+        /** An error, an answer at another epoch, or a copy in an unknown state. */
+        FAILED,
+        ABSENT,
+        HELD,
+        ACKNOWLEDGED
+    }
+
+    final Route route;
+    private final Answer[] answers;
+
+    ReplicaAnswers(Route route) {
+        this.route = route;
+        answers = new Answer[route.getPeerCount()];
+        Arrays.fill(answers, Answer.UNASKED);
+    }
+
+    Answer getAnswer(int index) {
+        return answers[index];
+    }
+
+    void setAnswer(int index, Answer answer) {
+        answers[index] = answer;
+    }
+
+    int countAnswers(Answer expected) {
+        int count = 0;
+        for (Answer answer : answers) {
+            if (answer == expected) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the first node with this answer, searching cyclically from {@code startIndex}, or null. */
+    @Nullable
+    Peer findPeer(Answer expected, int startIndex) {
+        for (int step = 0; step < answers.length; step++) {
+            int index = (startIndex + step) % answers.length;
+            if (answers[index] == expected) {
+                return route.getPeer(index);
+            }
+        }
+        return null;
+    }
+
+    /** Makes the nodes that failed eligible to be asked again. */
+    void resetFailures() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.FAILED) {
+                answers[index] = Answer.UNASKED;
+            }
+        }
+    }
+
+    /** Whether an answer is pending from a node that is expected to give it promptly. */
+    boolean expectsPromptAnswer() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.PENDING && !route.isAvoided(index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether some current member is unlikely to answer "absent" soon, so that only the ledger can show freshness. */
+    boolean lacksCurrentMember() {
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            if (answers[index] == Answer.FAILED || (answers[index] != Answer.ABSENT && route.isAvoided(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** P3: two current members have acknowledged a durable copy in one epoch. */
+    boolean provesSaved() {
+        return countAnswers(Answer.ACKNOWLEDGED) >= ReplicaSet.WRITE_QUORUM;
+    }
+
+    /**
+     * P6: the nodes that answered "absent" cover every set, and the map is fresh.
+     *
+     * @param freshEpoch the result of a linearizable ledger read that began after the operation did, or 0
+     */
+    boolean provesAbsent(long freshEpoch) {
+        boolean isMapFresh = freshEpoch == route.getEpoch()
+                || (answers[0] == Answer.ABSENT && answers[1] == Answer.ABSENT && answers[2] == Answer.ABSENT);
+        return isMapFresh && isCoveredByAbsent();
+    }
+
+    boolean isCoveredByAbsent() {
+        // A set whose members are all declared lost is covered by nobody, but "not found" still needs an answer.
+        return countAnswers(Answer.ABSENT) > 0
+                && CoverRule.coversAllSets(route.getMap(), route.getAssignment(), this::hasAnsweredAbsent);
+    }
+
+    private boolean hasAnsweredAbsent(int nodeId) {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.ABSENT && route.getPeer(index).getNodeId() == nodeId) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

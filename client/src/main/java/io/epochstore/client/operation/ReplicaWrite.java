@@ -1,0 +1,242 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.BlobSink;
+import io.epochstore.client.ChunkResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.routing.Peer;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Done;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Lane;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part of a {@link WriteOperation}. A small blob is one {@link Put}. A larger one starts with a {@link Commit},
+ * and only if the node lacks it continues with a {@link Put} or, above one chunk, with staged chunks and another commit.
+ */
+final class ReplicaWrite {
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** The last chunk is answered once the whole upload is durable. */
+    private static final long FLUSH_NANOS_PER_BYTE = 5;
+
+    private enum State {
+        IDLE,
+        BUSY,
+        /** Waits for {@link #permitRetry} or a new epoch. */
+        FAILED
+    }
+
+    private final WriteOperation operation;
+    private final long size;
+    private Peer peer;
+    private State state = State.IDLE;
+    private boolean needsContent;
+
+    private long attemptEpoch = -1;
+    private long acknowledgedEpoch = -1;
+    private long staleEpoch = -1;
+    private boolean wasPresent;
+    private long backlogBytes;
+
+    private long uploadId;
+    private long stagedByteCount;
+    private @Nullable ChunkPipeline upload;
+
+    ReplicaWrite(WriteOperation operation, Peer peer) {
+        this.operation = operation;
+        this.peer = peer;
+        size = operation.source.getSize();
+        needsContent = size <= Limits.MAX_INLINE_BYTES;
+    }
+
+    Peer getPeer() {
+        return peer;
+    }
+
+    long getAcknowledgedEpoch() {
+        return acknowledgedEpoch;
+    }
+
+    boolean hasAcknowledged() {
+        return acknowledgedEpoch >= 0;
+    }
+
+    /** Whether the node held the blob before this write. */
+    boolean wasPresent() {
+        return wasPresent;
+    }
+
+    /** Whether a request is pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
+    boolean isInProgress(long epoch) {
+        return state == State.BUSY || staleEpoch >= epoch;
+    }
+
+    void permitRetry() {
+        if (state == State.FAILED) {
+            state = State.IDLE;
+        }
+    }
+
+    /** Takes the next step toward an acknowledgment in {@code epoch}. The node is now at the address of {@code newestPeer}. */
+    void advance(Peer newestPeer, long epoch) {
+        if (isInProgress(epoch) || acknowledgedEpoch == epoch || (state == State.FAILED && attemptEpoch == epoch)) {
+            return;
+        }
+        if (!newestPeer.equals(peer)) {
+            releaseBacklog();
+            peer = newestPeer;
+        }
+        state = State.BUSY;
+        attemptEpoch = epoch;
+        if (!needsContent) {
+            sendWrite(Lane.INTERACTIVE, new Commit(epoch, operation.digest, uploadId));
+        } else if (size <= Limits.CHUNK_BYTES) {
+            operation.source.readChunk(0, (int) size, this::sendContent);
+        } else {
+            startUpload();
+        }
+    }
+
+    /** Counts this copy toward the node's backlog until the operation finishes. */
+    void chargeBacklog(long byteCount) {
+        peer.addBacklogBytes(byteCount - backlogBytes);
+        backlogBytes = byteCount;
+    }
+
+    void cancelUpload() {
+        if (upload != null) {
+            upload.cancel();
+            upload = null;
+            state = State.IDLE;
+        }
+    }
+
+    void release() {
+        cancelUpload();
+        releaseBacklog();
+    }
+
+    private void releaseBacklog() {
+        chargeBacklog(0);
+    }
+
+    private void sendContent(ChunkResult result) {
+        if (operation.isFinished()) {
+            return;
+        }
+        switch (result) {
+            case ChunkResult.Chunk(byte[] content) ->
+                sendWrite(
+                        size <= Limits.MAX_INLINE_BYTES ? Lane.INTERACTIVE : Lane.BULK,
+                        new Put(attemptEpoch, operation.digest, content));
+            case Failed error -> operation.abort(error);
+        }
+    }
+
+    private void sendWrite(Lane lane, BlobRequest request) {
+        peer.sendRequest(lane, request, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
+    }
+
+    private void handleWriteResponse(Response response) {
+        if (operation.isFinished()) {
+            return;
+        }
+        if (response instanceof Stored stored && stored.epoch() == attemptEpoch) {
+            state = State.IDLE;
+            wasPresent = hasAcknowledged() ? wasPresent : stored.wasPresent();
+            acknowledgedEpoch = attemptEpoch;
+            needsContent = false;
+            uploadId = 0;
+            operation.handleAcknowledgment(this);
+            return;
+        }
+        Failure failure = Operation.convertToFailure(response);
+        if (failure.code() == ErrorCode.CONTENT_NEEDED && !needsContent) {
+            state = State.IDLE;
+            needsContent = true;
+            uploadId = 0;
+            operation.advance();
+        } else {
+            handleFailure(failure);
+        }
+    }
+
+    private void handleFailure(Failure failure) {
+        state = State.FAILED;
+        if (failure.code() == ErrorCode.STALE_EPOCH) {
+            staleEpoch = attemptEpoch;
+        }
+        operation.handleFailure(failure);
+    }
+
+    /** Stages the chunks from the first unacknowledged one. */
+    private void startUpload() {
+        while (uploadId == 0) {
+            uploadId = operation.context.loop.getRandom().nextLong();
+            stagedByteCount = 0;
+        }
+        StagingSink sink = new StagingSink(uploadId, stagedByteCount);
+        upload = new ChunkPipeline(operation.context, operation.source, null, sink, Limits.UPLOAD_WINDOW_CHUNKS);
+        upload.start(stagedByteCount, size, error -> handleUploadEnd(error, sink.hasNodeFailed));
+    }
+
+    private void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
+        stagedByteCount = Objects.requireNonNull(upload).getCompletedOffset();
+        upload = null;
+        if (error == null) {
+            state = State.IDLE;
+            needsContent = false;
+            operation.advance();
+        } else if (hasNodeFailed) {
+            // Only after a transport error does the node still have the upload.
+            if (error.code() != ErrorCode.TIMEOUT
+                    && error.code() != ErrorCode.UNREACHABLE
+                    && error.code() != ErrorCode.OVERLOADED) {
+                uploadId = 0;
+            }
+            handleFailure(new Failure(error.code(), error.message()));
+        } else {
+            operation.abort(error);
+        }
+    }
+
+    private final class StagingSink implements BlobSink {
+        private final long stagedUploadId;
+        private long offset;
+        private boolean hasNodeFailed;
+
+        StagingSink(long stagedUploadId, long offset) {
+            this.stagedUploadId = stagedUploadId;
+            this.offset = offset;
+        }
+
+        @Override
+        public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
+            StageChunk request = new StageChunk(stagedUploadId, operation.digest, size, offset, bytes);
+            offset += bytes.length;
+            long timeoutNanos = CHUNK_TIMEOUT_NANOS + (offset == size ? size * FLUSH_NANOS_PER_BYTE : 0);
+            peer.sendRequest(Lane.BULK, request, timeoutNanos, response -> {
+                if (response instanceof Done) {
+                    operation.recordProgress();
+                    callback.accept(null);
+                } else {
+                    Failure failure = Operation.convertToFailure(response);
+                    hasNodeFailed = true;
+                    callback.accept(new Failed(failure.code(), failure.message()));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.BlobSink;
+import io.epochstore.client.BlobSource;
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.ErrorCode;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Composes reads and {@link ChunkPipeline}s into operations on whole blobs. */
+public final class Transfers {
+    private static final long MAX_ARRAY_BYTES =
+            Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 2);
+
+    private final OperationContext context;
+
+    public Transfers(OperationContext context) {
+        this.context = context;
+    }
+
+    public void readSize(Digest digest, Consumer<GetResult> callback) {
+        new ReadOperation(context, new ReadQuery.Size(digest), null, (result, _) -> callback.accept(result)).start();
+    }
+
+    /** Reads a range into one array. */
+    public void readBytes(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
+        new ReadOperation(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
+                    if (result instanceof GetResult.Found found
+                            && (found.size() > Limits.MAX_INLINE_BYTES || offset > 0 || maxLength < found.size())) {
+                        collectRange(
+                                digest,
+                                ClusterSource.createSource(context, digest, found, holder),
+                                offset,
+                                maxLength,
+                                callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                })
+                .start();
+    }
+
+    public void download(Digest digest, long offset, long maxLength, BlobSink sink, Consumer<GetResult> callback) {
+        new ReadOperation(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
+                    if (result instanceof GetResult.Found found) {
+                        sink.beginBlob(found.size());
+                        BlobSource source = ClusterSource.createSource(context, digest, found, holder);
+                        streamRange(digest, source, offset, maxLength, sink, new byte[0], callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                })
+                .start();
+    }
+
+    /** Hashes {@code source} off the loop. */
+    public void computeDigest(BlobSource source, Consumer<Digest> onDigest, Consumer<Failed> onError) {
+        MessageDigest hasher = Digest.createHasher();
+        new ChunkPipeline(context, source, hasher, (_, written) -> written.accept(null), 1)
+                .start(0, source.getSize(), error -> {
+                    if (error == null) {
+                        onDigest.accept(Digest.fromBytes(hasher.digest()));
+                    } else {
+                        onError.accept(error);
+                    }
+                });
+    }
+
+    private void collectRange(
+            Digest digest, BlobSource source, long offset, long maxLength, Consumer<GetResult> callback) {
+        long length = getRangeLength(source, offset, maxLength);
+        if (length > MAX_ARRAY_BYTES) {
+            callback.accept(new Failed(
+                    ErrorCode.TOO_LARGE,
+                    "length=%d exceeds the %d bytes that can be read into memory; read to a file or stream"
+                            .formatted(length, MAX_ARRAY_BYTES)));
+            return;
+        }
+        ByteBuffer content = ByteBuffer.allocate((int) length);
+        BlobSink sink = (bytes, written) -> {
+            content.put(bytes);
+            written.accept(null);
+        };
+        streamRange(digest, source, offset, maxLength, sink, content.array(), callback);
+    }
+
+    private void streamRange(
+            Digest digest,
+            BlobSource source,
+            long offset,
+            long maxLength,
+            BlobSink sink,
+            byte[] resultContent,
+            Consumer<GetResult> callback) {
+        long size = source.getSize();
+        long length = getRangeLength(source, offset, maxLength);
+        // A small blob was verified when it was read. Of a large one, only the whole can be.
+        MessageDigest hasher = size > Limits.MAX_INLINE_BYTES && length == size ? Digest.createHasher() : null;
+        BlobSink target = hasher == null ? sink : new VerifyingSink(digest, size, hasher, sink);
+        new ChunkPipeline(context, source, hasher, target, 1)
+                .start(
+                        offset,
+                        offset + length,
+                        error -> callback.accept(error == null ? new GetResult.Found(size, resultContent) : error));
+    }
+
+    private static long getRangeLength(BlobSource source, long offset, long maxLength) {
+        return Math.clamp(source.getSize() - offset, 0, maxLength);
+    }
+
+    /** Withholds the last chunk unless the digest matches, so that a sink never receives a complete wrong blob. */
+    private static final class VerifyingSink implements BlobSink {
+        private final Digest expectedDigest;
+        private final MessageDigest hasher;
+        private final BlobSink target;
+        private long remainingBytes;
+
+        VerifyingSink(Digest expectedDigest, long size, MessageDigest hasher, BlobSink target) {
+            this.expectedDigest = expectedDigest;
+            this.hasher = hasher;
+            this.target = target;
+            remainingBytes = size;
+        }
+
+        @Override
+        public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
+            remainingBytes -= bytes.length;
+            if (remainingBytes == 0 && !Digest.fromBytes(hasher.digest()).equals(expectedDigest)) {
+                callback.accept(new Failed(
+                        ErrorCode.DAMAGED_COPY, "the downloaded content does not match digest=" + expectedDigest));
+            } else {
+                target.writeChunk(bytes, callback);
+            }
+        }
+    }
+}

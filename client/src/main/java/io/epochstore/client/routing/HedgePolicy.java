@@ -1,0 +1,37 @@
+package io.epochstore.client.routing;
+
+import java.util.concurrent.TimeUnit;
+
+/** Decides when a read counts as slow, and limits the extra load that hedged reads put on responsive nodes. */
+public final class HedgePolicy {
+    private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int DELAY_PER_MEAN_LATENCY = 3;
+    private static final int MEAN_SAMPLE_COUNT = 128;
+    private static final int READS_PER_HEDGE = 10;
+    private static final int MAX_CREDITS = 100 * READS_PER_HEDGE;
+
+    private long meanLatencyNanos;
+    private int credits = MAX_CREDITS;
+
+    public long getDelayNanos() {
+        return Math.clamp(DELAY_PER_MEAN_LATENCY * meanLatencyNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+    }
+
+    /** Returns whether the budget permits one more hedge, and charges it if so. */
+    public boolean tryAcquireHedge() {
+        if (credits < READS_PER_HEDGE) {
+            return false;
+        }
+        credits -= READS_PER_HEDGE;
+        return true;
+    }
+
+    /** Records a read, and returns its latency capped so that the late answers of a paused node barely move a mean. */
+    long recordLatency(long latencyNanos) {
+        long cappedNanos = Math.min(latencyNanos, 2 * getDelayNanos());
+        meanLatencyNanos += (cappedNanos - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
+        credits = Math.min(credits + 1, MAX_CREDITS);
+        return cappedNanos;
+    }
+}

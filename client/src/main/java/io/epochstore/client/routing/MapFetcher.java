@@ -1,0 +1,112 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches newer maps from storage nodes. However many responses report a new epoch, one request fetches it. A further
+ * request starts only if the pending ones are overdue, so a node that pauses at that moment does not stall writes.
+ */
+final class MapFetcher {
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Doubles with each pending request. */
+    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** The least time after a request that brought nothing, while a newer map is known to exist. */
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** The least time between requests while no newer map is known to exist. */
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Router router;
+    private final EventLoop loop;
+    private final MapHistory history;
+
+    /** Starts at the first epoch, which every cluster has. */
+    private long highestKnownEpoch = 1;
+
+    private int pendingCount;
+    private int fruitlessCount;
+    private long lastStartNanos;
+    private @Nullable Failure lastFailure;
+
+    MapFetcher(Router router, EventLoop loop, MapHistory history) {
+        this.router = router;
+        this.loop = loop;
+        this.history = history;
+    }
+
+    boolean isBehind() {
+        return history.getEpoch() < highestKnownEpoch;
+    }
+
+    @Nullable
+    Failure findLastFailure() {
+        return lastFailure;
+    }
+
+    /** Fetches {@code epoch}, which {@code source} has reported. */
+    void fetchEpoch(long epoch, Peer source) {
+        highestKnownEpoch = Math.max(highestKnownEpoch, epoch);
+        if (isRequestDue()) {
+            sendRequest(source);
+        }
+    }
+
+    void refreshMap() {
+        if (isRequestDue()) {
+            askAnyNode();
+        }
+    }
+
+    private boolean isRequestDue() {
+        long intervalNanos = pendingCount == 0 ? 0 : OVERDUE_NANOS << Math.min(pendingCount - 1, 5);
+        if (!isBehind()) {
+            intervalNanos = Math.max(intervalNanos, POLL_INTERVAL_NANOS);
+        } else if (fruitlessCount > 0) {
+            intervalNanos = Math.max(intervalNanos, RETRY_INTERVAL_NANOS);
+        }
+        // The magnitude, because lastStartNanos is arbitrary before the first request.
+        return Math.abs(loop.readNanos() - lastStartNanos) >= intervalNanos;
+    }
+
+    private void askAnyNode() {
+        Peer source = router.chooseMapSource();
+        if (source != null) {
+            sendRequest(source);
+        }
+    }
+
+    private void sendRequest(Peer source) {
+        pendingCount++;
+        lastStartNanos = loop.readNanos();
+        source.sendRequest(Lane.INTERACTIVE, new GetMap(history.getEpoch(), 0), REQUEST_TIMEOUT_NANOS, response -> {
+            pendingCount--;
+            handleResponse(response);
+        });
+    }
+
+    private void handleResponse(Response response) {
+        lastFailure = response instanceof Failure failure ? failure : null;
+        if (response instanceof MapUpdate update && history.applyUpdate(update)) {
+            fruitlessCount = 0;
+            router.handleMapChange();
+        } else {
+            fruitlessCount++;
+        }
+        // Each seed gets one immediate attempt. After that, the ticks of waiting operations pace the attempts.
+        if (isBehind()
+                && pendingCount == 0
+                && fruitlessCount < router.listSeeds().size()) {
+            askAnyNode();
+        }
+    }
+}

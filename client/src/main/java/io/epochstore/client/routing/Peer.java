@@ -1,0 +1,192 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Request.Ping;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.FreshEpoch;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.core.message.Response.Pong;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A storage node as one client sees it. Every request goes through here, so every response updates the client's opinion
+ * of the node and its knowledge of the epoch.
+ *
+ * <p>A node that fails, is silent or is slow becomes impaired, and reads avoid it. Only a prompt answer to a probe ends
+ * that. Probes are sent when routing considers the node, so an idle client sends none.
+ */
+public final class Peer {
+    static final int SEED_ID = -1;
+
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MEAN_SAMPLE_COUNT = 8;
+    private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+    private final Router router;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final int nodeId;
+    private final Endpoint endpoint;
+
+    private int pendingReadCount;
+    private long lastProgressNanos;
+    private long meanLatencyNanos;
+    private long backlogBytes;
+
+    private boolean isImpaired;
+    private boolean isProbePending;
+    private long probeIntervalNanos;
+    private long nextProbeNanos;
+
+    Peer(Router router, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
+        this.router = router;
+        this.loop = loop;
+        this.transport = transport;
+        this.nodeId = nodeId;
+        this.endpoint = endpoint;
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    public int getPendingReadCount() {
+        return pendingReadCount;
+    }
+
+    /** Sends a request whose latency says nothing about the node, such as a write. */
+    public void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+        transport.sendRequest(endpoint, lane, request, timeoutNanos, response -> {
+            observeResponse(response, loop.readNanos());
+            handler.accept(response);
+        });
+    }
+
+    /** Sends a small read, which a healthy node answers within the hedge delay. */
+    public void sendRead(Request request, long timeoutNanos, Consumer<Response> handler) {
+        long startNanos = loop.readNanos();
+        if (pendingReadCount++ == 0) {
+            lastProgressNanos = startNanos;
+        }
+        transport.sendRequest(endpoint, Lane.INTERACTIVE, request, timeoutNanos, response -> {
+            long nowNanos = loop.readNanos();
+            pendingReadCount--;
+            if (!(response instanceof Failure failure)) {
+                recordLatency(nowNanos - startNanos);
+            } else if (failure.code() == ErrorCode.UNAVAILABLE) {
+                markImpaired();
+            }
+            observeResponse(response, nowNanos);
+            handler.accept(response);
+        });
+    }
+
+    /** Whether reads should prefer other nodes. Probes an impaired node if that is due. */
+    public boolean isAvoided() {
+        if (isImpaired) {
+            probeIfDue();
+            return true;
+        }
+        return nodeId != SEED_ID && router.isSuspected(nodeId);
+    }
+
+    /** Called when a read of this node is overdue. Marks the node as impaired if it has answered nothing meanwhile. */
+    public void checkSilence() {
+        if (pendingReadCount > 0
+                && loop.readNanos() - lastProgressNanos
+                        >= router.getHedgePolicy().getDelayNanos()) {
+            markImpaired();
+        }
+    }
+
+    /** Accounts for the memory of writes that are saved and wait only for this node's third copy. */
+    public void addBacklogBytes(long byteCountChange) {
+        backlogBytes += byteCountChange;
+    }
+
+    public boolean isBacklogFull() {
+        return backlogBytes >= MAX_BACKLOG_BYTES;
+    }
+
+    private void observeResponse(Response response, long nowNanos) {
+        if (response instanceof Failure failure && isConnectionFailure(failure.code())) {
+            markImpaired();
+        } else {
+            lastProgressNanos = nowNanos;
+            router.observeEpoch(getResponseEpoch(response), this);
+        }
+    }
+
+    private void recordLatency(long latencyNanos) {
+        HedgePolicy policy = router.getHedgePolicy();
+        meanLatencyNanos += (policy.recordLatency(latencyNanos) - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
+        if (meanLatencyNanos > policy.getDelayNanos()) {
+            markImpaired();
+        }
+    }
+
+    private void markImpaired() {
+        if (!isImpaired) {
+            isImpaired = true;
+            probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
+            nextProbeNanos = loop.readNanos();
+        }
+    }
+
+    private void probeIfDue() {
+        long startNanos = loop.readNanos();
+        if (isProbePending || startNanos - nextProbeNanos < 0) {
+            return;
+        }
+        isProbePending = true;
+        sendRequest(Lane.INTERACTIVE, new Ping(), PROBE_TIMEOUT_NANOS, response -> {
+            long nowNanos = loop.readNanos();
+            isProbePending = false;
+            if (response instanceof Pong
+                    && nowNanos - startNanos <= router.getHedgePolicy().getDelayNanos()) {
+                isImpaired = false;
+                meanLatencyNanos = 0;
+            } else {
+                nextProbeNanos = nowNanos + probeIntervalNanos;
+                probeIntervalNanos = Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS);
+            }
+        });
+    }
+
+    private static boolean isConnectionFailure(ErrorCode code) {
+        return switch (code) {
+            case UNREACHABLE, TIMEOUT, OVERLOADED, WRONG_TARGET -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns the responder's epoch, or 0. A map update is applied by whoever asked for it. */
+    private static long getResponseEpoch(Response response) {
+        return switch (response) {
+            case Content content -> content.epoch();
+            case Stored stored -> stored.epoch();
+            case Absent absent -> absent.epoch();
+            case Holdings holdings -> holdings.epoch();
+            case Failure failure -> failure.epoch();
+            case FreshEpoch fresh -> fresh.epoch();
+            case Pong pong -> pong.epoch();
+            default -> 0;
+        };
+    }
+}

@@ -1,0 +1,84 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import java.util.List;
+import java.util.function.Function;
+
+/** The nodes that one map names for one partition. Indexes 0 to 2 are the current members. */
+public final class Route {
+    private static final int LIKELY_HOLDER_RANK = 0;
+    private static final int CURRENT_MEMBER_RANK = 1;
+    private static final int PREVIOUS_MEMBER_RANK = 2;
+    private static final int NOT_LIVE_RANK = 3;
+
+    private final ClusterMap map;
+    private final Assignment assignment;
+    private final Peer[] peers;
+    private final int[] ranks;
+
+    Route(ClusterMap map, Assignment assignment, Function<NodeInfo, Peer> peerLookup) {
+        this.map = map;
+        this.assignment = assignment;
+        List<Integer> nodeIds = assignment.listNamedNodeIds();
+        peers = new Peer[nodeIds.size()];
+        ranks = new int[nodeIds.size()];
+        for (int index = 0; index < peers.length; index++) {
+            NodeInfo node = map.getNode(nodeIds.get(index));
+            peers[index] = peerLookup.apply(node);
+            if (!node.isLive()) {
+                ranks[index] = NOT_LIVE_RANK;
+            } else if (index >= ReplicaSet.SIZE) {
+                ranks[index] = PREVIOUS_MEMBER_RANK;
+            } else {
+                ranks[index] = assignment.isFullHolder(node.id()) ? LIKELY_HOLDER_RANK : CURRENT_MEMBER_RANK;
+            }
+        }
+    }
+
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    public Assignment getAssignment() {
+        return assignment;
+    }
+
+    public long getEpoch() {
+        return map.epoch();
+    }
+
+    public int getPeerCount() {
+        return peers.length;
+    }
+
+    public Peer getPeer(int index) {
+        return peers[index];
+    }
+
+    /** Returns a number that is lower for a node that is more likely to hold a blob. */
+    public int getRank(int index) {
+        return ranks[index];
+    }
+
+    public boolean isLive(int index) {
+        return ranks[index] != NOT_LIVE_RANK;
+    }
+
+    /** Whether a prompt answer from the node is unlikely. */
+    public boolean isAvoided(int index) {
+        return !isLive(index) || peers[index].isAvoided();
+    }
+
+    /** Whether {@code peer} is a live member of the current set, and so accepts writes. */
+    public boolean isWritable(Peer peer) {
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            if (peers[index].getNodeId() == peer.getNodeId()) {
+                return isLive(index);
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A client's view of the cluster: its map, the route of each partition, and its opinion of each node. */
+public final class Router {
+    private final EventLoop loop;
+    private final Transport transport;
+    private final IntPredicate isSuspected;
+    private final List<Peer> seeds;
+    private final HedgePolicy hedgePolicy = new HedgePolicy();
+    private final MapHistory history = new MapHistory();
+    private final MapFetcher fetcher;
+    private final Map<Integer, Peer> peersById = new HashMap<>();
+    private final Runnable mapListener;
+
+    /** Indexed by partition, and filled on demand. */
+    private @Nullable Route[] routes = new Route[0];
+
+    private int nextSeedIndex;
+
+    public Router(
+            EventLoop loop, Transport transport, List<Endpoint> seeds, IntPredicate isSuspected, Runnable mapListener) {
+        this.loop = loop;
+        this.transport = transport;
+        this.isSuspected = isSuspected;
+        this.mapListener = mapListener;
+        this.seeds = seeds.stream()
+                .map(seed -> new Peer(this, loop, transport, Peer.SEED_ID, seed))
+                .toList();
+        nextSeedIndex = seeds.isEmpty() ? 0 : loop.getRandom().nextInt(seeds.size());
+        fetcher = new MapFetcher(this, loop, history);
+    }
+
+    public @Nullable ClusterMap findMap() {
+        return history.findMap();
+    }
+
+    /** Returns the epoch of the map, or 0 if there is none. */
+    public long getEpoch() {
+        return history.getEpoch();
+    }
+
+    /** Whether there is no map yet, or some node has reported a higher epoch. */
+    public boolean isMapBehind() {
+        return fetcher.isBehind();
+    }
+
+    /** Asks some node for a newer map, unless that was done recently. */
+    public void refreshMap() {
+        fetcher.refreshMap();
+    }
+
+    /** Returns why the last request for a map failed, or null if it did not. */
+    public @Nullable Failure findMapFailure() {
+        return fetcher.findLastFailure();
+    }
+
+    public void adoptMap(ClusterMap map) {
+        if (map.epoch() > getEpoch()) {
+            history.adoptSnapshot(map);
+            handleMapChange();
+        }
+    }
+
+    /** Returns the route of the digest's partition, or null if there is no map or it has no placement. */
+    public @Nullable Route findRoute(Digest digest) {
+        ClusterMap map = history.findMap();
+        if (map == null || !map.hasPlacement()) {
+            return null;
+        }
+        int partition = map.getPartition(digest);
+        Route route = routes[partition];
+        if (route == null) {
+            route = new Route(map, map.getAssignment(partition), this::getPeer);
+            routes[partition] = route;
+        }
+        return route;
+    }
+
+    public HedgePolicy getHedgePolicy() {
+        return hedgePolicy;
+    }
+
+    public List<Peer> listSeeds() {
+        return seeds;
+    }
+
+    boolean isSuspected(int nodeId) {
+        return isSuspected.test(nodeId);
+    }
+
+    void observeEpoch(long epoch, Peer source) {
+        if (epoch > getEpoch()) {
+            fetcher.fetchEpoch(epoch, source);
+        }
+    }
+
+    /** Returns a random node of the map if it looks healthy, and otherwise the next seed, if there is one. */
+    @Nullable
+    Peer chooseMapSource() {
+        ClusterMap map = history.findMap();
+        if (map != null && !map.nodes().isEmpty()) {
+            NodeInfo node = map.nodes().get(loop.getRandom().nextInt(map.nodes().size()));
+            if (seeds.isEmpty() || (node.isLive() && !getPeer(node).isAvoided())) {
+                return getPeer(node);
+            }
+        }
+        if (seeds.isEmpty()) {
+            return null;
+        }
+        nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+        return seeds.get(nextSeedIndex);
+    }
+
+    void handleMapChange() {
+        ClusterMap map = Objects.requireNonNull(history.findMap());
+        routes = new Route[map.getPartitionCount()];
+        peersById.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+        mapListener.run();
+    }
+
+    private Peer getPeer(NodeInfo node) {
+        Peer peer = peersById.get(node.id());
+        if (peer == null || !peer.getEndpoint().equals(node.endpoint())) {
+            peer = new Peer(this, loop, transport, node.id(), node.endpoint());
+            peersById.put(node.id(), peer);
+        }
+        return peer;
+    }
+}
