@@ -105,7 +105,7 @@ final class ClusterDirectory {
         if (manifest.caFile() != null) {
             values.put("credentials", getCredentials().getServerDirectory());
         } else if (entry instanceof ProcessEntry.Ledger) {
-            values.put("token-file", getCredentials().getServerTokenFile());
+            values.put("admin-token-file", getCredentials().getTokenFile(Role.ADMIN));
         }
         if (entry instanceof ProcessEntry.Node node) {
             values.put("rack", node.rack());
@@ -119,7 +119,7 @@ final class ClusterDirectory {
         PrivateFiles.replaceFile(
                 configFile,
                 values.entrySet().stream()
-                        .map(value -> value.getKey() + " = " + value.getValue() + "\n")
+                        .map(value -> "%s = \"%s\"\n".formatted(value.getKey(), value.getValue()))
                         .collect(Collectors.joining("", "# Written from cluster.json at each start.\n", "")));
         return List.of(entry instanceof ProcessEntry.Node ? "server" : "ledger", "--config", configFile.toString());
     }

@@ -51,9 +51,9 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** Sets the first port. By default, free ports are chosen and reserved until the cluster is closed. */
+    /** Sets the first port. With 0, the default, free ports are chosen and reserved until the cluster is closed. */
     public ClusterOptions setBasePort(int port) {
-        basePort = checkRange("base port", port, 1, 65_000);
+        basePort = checkRange("base port", port, 0, 65_000);
         return this;
     }
 

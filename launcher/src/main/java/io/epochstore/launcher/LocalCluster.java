@@ -8,6 +8,7 @@ import io.epochstore.launcher.credentials.CredentialsDirectory;
 import io.epochstore.launcher.credentials.TrustedCertificates;
 import io.epochstore.net.security.Role;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,11 +116,14 @@ public final class LocalCluster implements AutoCloseable {
         return files.getCredentials();
     }
 
-    /** Adds a token for {@code role}, which the manifest names from then on if it is the admin token. */
-    public void rotateToken(Role role) {
-        getCredentials().rotateToken(role);
-        files.updateManifest(
-                manifest -> manifest.withAdminToken(getCredentials().readToken(Role.ADMIN)));
+    /** If {@code credentials} belong to a local cluster, copies their newest admin token to its manifest. */
+    public static void refreshAdminToken(CredentialsDirectory credentials) {
+        Path directory = credentials.getPath().toAbsolutePath().normalize().getParent();
+        if (directory != null && Files.exists(directory.resolve(ClusterManifest.FILE_NAME))) {
+            ClusterDirectory files = new ClusterDirectory(directory);
+            files.updateManifest(
+                    manifest -> manifest.withAdminToken(files.getCredentials().readToken(Role.ADMIN)));
+        }
     }
 
     public Path getLogFile(String name) {

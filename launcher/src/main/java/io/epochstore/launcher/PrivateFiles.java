@@ -2,6 +2,7 @@ package io.epochstore.launcher;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,16 +16,20 @@ public final class PrivateFiles {
     private PrivateFiles() {}
 
     /** Writes {@code file} with mode 0600. A reader sees the old content or the new, also after a crash. */
-    public static void replaceFile(Path file, String content) {
+    public static void replaceFile(Path file, byte[] content) {
         try {
             Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
             Files.createDirectories(directory);
             Path temporaryFile = Files.createTempFile(directory, ".", ".tmp"); // Created with mode 0600.
-            Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new LauncherException("cannot write " + file, e);
         }
+    }
+
+    public static void replaceFile(Path file, String text) {
+        replaceFile(file, text.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Reads a UTF-8 file, without its byte-order mark. */

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +28,9 @@ import tools.jackson.databind.JsonNode;
 public final class AdminClient implements AutoCloseable {
     /** Long enough for a leader election. */
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Keeps a request line within the limit of the server. */
+    private static final int MAX_QUERY_NAME_COUNT = 100;
 
     private final FailoverHttpClient httpClient;
 
@@ -82,6 +86,24 @@ public final class AdminClient implements AutoCloseable {
     /** Changes settings, given as keys and values such as {@code down_timeout} and {@code 10s}. */
     public JsonNode updateSettings(Map<String, String> values) {
         return sendRequest("PATCH", "/v1/settings", values);
+    }
+
+    /** Adds voters, each written as {@code NAME=HOST:PORT}, and removes others, in one joint change. */
+    public JsonNode changeMembers(List<String> addedMembers, List<String> removedNames) {
+        return sendRequest("POST", "/v1/ledger/members", Map.of("add", addedMembers, "remove", removedNames));
+    }
+
+    /** Returns the ledger's state, in the format that {@code ledger recover} reads. */
+    public byte[] downloadBackup() {
+        return httpClient.sendRequest("GET", "/v1/ledger/backup", null, "").binaryValue();
+    }
+
+    /** Returns up to {@code maxCount} of {@code candidateNames} that can enter maintenance together now. */
+    public List<String> selectMaintenanceBatch(List<String> candidateNames, int maxCount) {
+        String names = candidateNames.stream().limit(MAX_QUERY_NAME_COUNT).collect(Collectors.joining(","));
+        JsonNode document = getDocument("/v1/maintenance-batch?max_count=%d&nodes=%s"
+                .formatted(maxCount, URLEncoder.encode(names, StandardCharsets.UTF_8)));
+        return document.path("nodes").valueStream().map(JsonNode::asString).toList();
     }
 
     /** Runs the safety checks of {@code request} and returns what it would do. Nothing changes. */
@@ -147,7 +169,7 @@ public final class AdminClient implements AutoCloseable {
             try {
                 return condition.getAsBoolean();
             } catch (AdminException e) {
-                if (e.getHttpStatus() != 0 && e.getHttpStatus() < 502) {
+                if (!e.isRetryable()) {
                     throw e;
                 }
                 return false;

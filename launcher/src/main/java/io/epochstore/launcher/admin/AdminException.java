@@ -43,6 +43,11 @@ public final class AdminException extends RuntimeException {
         return body;
     }
 
+    /** Whether another member, or the same one later, may serve the request. */
+    public boolean isRetryable() {
+        return httpStatus == 0 || httpStatus >= 502;
+    }
+
     /** Whether the request was refused as unsafe or for lack of a quorum, and so never takes effect. */
     public boolean isRefusal() {
         return getCode().equals(UNSAFE) || getCode().equals(NO_QUORUM);

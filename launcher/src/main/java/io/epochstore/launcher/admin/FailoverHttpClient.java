@@ -19,10 +19,18 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BinaryNode;
 
 /** Sends a JSON request to the first ledger member that can answer it. Thread-safe. */
 final class FailoverHttpClient implements AutoCloseable {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    /** Named in the history. A header has to be ASCII. */
+    private static final String OPERATOR = System.getenv()
+            .getOrDefault("EPOCHSTORE_OPERATOR", System.getProperty("user.name"))
+            .replaceAll("[^ -~]", "?");
+
+    /** A member without a quorum takes 3 s at most to answer with its stale state. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -64,7 +72,7 @@ final class FailoverHttpClient implements AutoCloseable {
                     }
                     staleDocument = document;
                 } catch (AdminException e) {
-                    if (e.getHttpStatus() != 0 && e.getHttpStatus() < 502) {
+                    if (!e.isRetryable()) {
                         throw e;
                     }
                     failure = failure == null || rankFailure(e) >= rankFailure(failure) ? e : failure;
@@ -100,7 +108,9 @@ final class FailoverHttpClient implements AutoCloseable {
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
         if (isChange) {
-            request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
+            request.header("Content-Type", "application/json")
+                    .header("Idempotency-Key", idempotencyKey)
+                    .header("Epochstore-Operator", OPERATOR);
         }
         HttpResponse<byte[]> response;
         try {
@@ -124,6 +134,10 @@ final class FailoverHttpClient implements AutoCloseable {
     }
 
     private static JsonNode parseResponse(HttpResponse<byte[]> response) {
+        if (response.statusCode() == 200
+                && response.headers().allValues("Content-Type").contains("application/octet-stream")) {
+            return BinaryNode.valueOf(response.body());
+        }
         JsonNode document;
         try {
             document = Json.MAPPER.readTree(response.body());

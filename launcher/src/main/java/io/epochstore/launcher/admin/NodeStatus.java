@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
         String name,
         String rack,
+        String address,
         NodeState state,
         NodeHealth health,
         boolean suspected,

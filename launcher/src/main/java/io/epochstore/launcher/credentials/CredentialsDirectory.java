@@ -34,6 +34,10 @@ public final class CredentialsDirectory {
         this.path = path;
     }
 
+    public Path getPath() {
+        return path;
+    }
+
     public Path getCaFile() {
         return path.resolve(Credentials.CA_FILE);
     }
