@@ -11,6 +11,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ public final class ProtocolClient {
     /** Returns the number of operations in progress, which includes writes that only await their third copy. */
     public int getOperationCount() {
         return context.getOperationCount();
+    }
+
+    /** Returns the numbers of hedged reads, of reads that moved on from a silent or failed node, and of repeated replica writes. */
+    public Map<String, Long> getCounters() {
+        return context.getCounters();
     }
 
     public void put(byte[] content, Consumer<PutResult> callback) {

@@ -6,7 +6,9 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
@@ -24,6 +26,10 @@ public final class OperationContext {
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
+
+    long hedgedReadCount;
+    long readFailoverCount;
+    long writeRetryCount;
 
     private final Set<Operation> mapWaiters = new LinkedHashSet<>();
     private int operationCount;
@@ -45,6 +51,17 @@ public final class OperationContext {
     /** Returns the number of operations and transfers in progress, those in the background included. */
     public int getOperationCount() {
         return operationCount;
+    }
+
+    /** Returns the numbers of extra requests so far, by cause. */
+    public Map<String, Long> getCounters() {
+        return new TreeMap<>(Map.of(
+                "hedged_reads",
+                hedgedReadCount,
+                "read_failovers",
+                readFailoverCount,
+                "write_retries",
+                writeRetryCount));
     }
 
     void addOperationCount(int countChange) {

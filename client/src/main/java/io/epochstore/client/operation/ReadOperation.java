@@ -71,6 +71,7 @@ final class ReadOperation extends LookupOperation {
             askRemainingNodes(answers, isStalled());
         }
         if (!answers.expectsPromptAnswer() && !answers.isCoveredByAbsent()) {
+            context.readFailoverCount += answers.countAnswers(Answer.UNASKED) > 0 ? 1 : 0;
             askBestNode(answers);
         }
     }
@@ -107,6 +108,7 @@ final class ReadOperation extends LookupOperation {
                 && current.expectsPromptAnswer()
                 && context.router.getHedgePolicy().tryAcquireHedge()) {
             // Only a hedge against a responsive node needs the budget. Leaving a silent one is failover, in advance().
+            context.hedgedReadCount++;
             askBestNode(current);
         }
     }

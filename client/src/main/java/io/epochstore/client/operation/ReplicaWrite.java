@@ -98,6 +98,7 @@ final class ReplicaWrite {
             releaseBacklog();
             peer = newestPeer;
         }
+        operation.context.writeRetryCount += attemptEpoch > 0 ? 1 : 0;
         state = State.BUSY;
         attemptEpoch = epoch;
         if (!needsContent) {
