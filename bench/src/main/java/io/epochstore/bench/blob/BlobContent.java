@@ -1,0 +1,70 @@
+package io.epochstore.bench.blob;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.security.MessageDigest;
+
+/**
+ * The incompressible bytes of one blob. Each 8-byte word is a hash of {@code key} and the word's position, so any range
+ * can be generated or verified without the rest.
+ */
+public record BlobContent(long key, long size) {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
+
+    /** Returns the value at {@code index} of the SplitMix64 sequence that starts at {@code key}. */
+    public static long computeHash(long key, long index) {
+        long value = key + (index + 1) * GOLDEN_GAMMA;
+        value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+        value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+        return value ^ (value >>> 31);
+    }
+
+    /** Returns {@code length} bytes from {@code offset}. */
+    public byte[] generateBytes(long offset, int length) {
+        byte[] bytes = new byte[length];
+        int index = 0;
+        for (; index < length && (offset + index) % Long.BYTES != 0; index++) {
+            bytes[index] = computeByte(offset + index);
+        }
+        for (long word = (offset + index) / Long.BYTES; index <= length - Long.BYTES; index += Long.BYTES) {
+            WORDS.set(bytes, index, computeHash(key, word++));
+        }
+        for (; index < length; index++) {
+            bytes[index] = computeByte(offset + index);
+        }
+        return bytes;
+    }
+
+    /** Whether {@code bytes} equal the content from {@code offset}. Allocates nothing. */
+    public boolean matchesBytes(long offset, byte[] bytes) {
+        long difference = 0;
+        int index = 0;
+        for (; index < bytes.length && (offset + index) % Long.BYTES != 0; index++) {
+            difference |= bytes[index] ^ computeByte(offset + index);
+        }
+        for (long word = (offset + index) / Long.BYTES; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+            difference |= (long) WORDS.get(bytes, index) ^ computeHash(key, word++);
+        }
+        for (; index < bytes.length; index++) {
+            difference |= bytes[index] ^ computeByte(offset + index);
+        }
+        return difference == 0 && offset + bytes.length <= size;
+    }
+
+    /** Hashes the content in bounded memory. */
+    public Digest computeDigest() {
+        MessageDigest hasher = Digest.createHasher();
+        for (long offset = 0; offset < size; offset += Limits.MAX_INLINE_BYTES) {
+            hasher.update(generateBytes(offset, (int) Math.min(Limits.MAX_INLINE_BYTES, size - offset)));
+        }
+        return Digest.fromBytes(hasher.digest());
+    }
+
+    private byte computeByte(long offset) {
+        return (byte) (computeHash(key, offset / Long.BYTES) >>> (Byte.SIZE * (offset % Long.BYTES)));
+    }
+}

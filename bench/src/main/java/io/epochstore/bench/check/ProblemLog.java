@@ -1,0 +1,45 @@
+package io.epochstore.bench.check;
+
+import io.epochstore.bench.RunClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Counts problems by reason, and keeps the first few of each reason as samples. Thread-safe. */
+public final class ProblemLog {
+    private static final int SAMPLES_PER_REASON = 3;
+
+    private final SortedMap<String, Long> counts = new TreeMap<>();
+    private final List<String> samples = new ArrayList<>();
+
+    public synchronized void addProblems(String reason, long count, Supplier<String> sample) {
+        if (counts.merge(reason, count, Long::sum) - count < SAMPLES_PER_REASON) {
+            samples.add(sample.get());
+        }
+    }
+
+    /** Adds the problem of an operation whose intended start was {@code startNanos}. */
+    public void addOperation(OperationKind kind, long startNanos, Verdict verdict) {
+        addProblems(
+                kind.getKey() + " " + verdict.reason(),
+                1,
+                () -> String.format(
+                        Locale.ROOT,
+                        "%.3f s %s %s",
+                        RunClock.toSeconds(startNanos),
+                        kind.getKey(),
+                        verdict.describeProblem()));
+    }
+
+    public synchronized Map<String, Long> getCounts() {
+        return new TreeMap<>(counts);
+    }
+
+    public synchronized List<String> getSamples() {
+        return List.copyOf(samples);
+    }
+}

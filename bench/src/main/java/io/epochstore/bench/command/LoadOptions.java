@@ -1,0 +1,45 @@
+package io.epochstore.bench.command;
+
+import io.epochstore.bench.BenchException;
+import io.epochstore.bench.run.Generator;
+import io.epochstore.bench.run.Protocol;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the client instances. */
+public final class LoadOptions {
+    @Option(
+            names = "--protocol",
+            paramLabel = "native|http",
+            description = "The Java client or the HTTP API (default: native).")
+    private String protocol = "native";
+
+    @Option(
+            names = "--instances",
+            paramLabel = "N",
+            description = "Client instances, each with one thread (default: 3/4 of the generator's CPUs).")
+    private @Nullable Integer instanceCount;
+
+    /** Returns {@code value}, or throws a {@link BenchException} that names the option. */
+    static <T extends Number> T checkRange(String option, T value, Number min, Number max) {
+        if (!(value.doubleValue() >= min.doubleValue() && value.doubleValue() <= max.doubleValue())) {
+            throw new BenchException("%s is %s, expected %s to %s", option, value, min, max);
+        }
+        return value;
+    }
+
+    public Protocol getProtocol() {
+        return Arrays.stream(Protocol.values())
+                .filter(candidate -> candidate.getKey().equalsIgnoreCase(protocol))
+                .findFirst()
+                .orElseThrow(() -> new BenchException("--protocol is '%s', expected native or http", protocol));
+    }
+
+    /** Leaves a quarter of the CPUs to the garbage collector, the compiler and the hashing of large blobs. */
+    public int chooseInstanceCount(int cpuCount, int clientCount) {
+        return instanceCount != null
+                ? checkRange("--instances", instanceCount, 1, Generator.MAX_INSTANCE_COUNT)
+                : Math.min(clientCount, Math.clamp(cpuCount * 3L / 4, 2, Generator.MAX_INSTANCE_COUNT));
+    }
+}

@@ -1,0 +1,235 @@
+package io.epochstore.bench.driver;
+
+import io.epochstore.bench.blob.BlobContent;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.launcher.Json;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.security.ClientCredentials;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** The HTTP data API. An attempt that stalls, breaks or gets a 503 is repeated through another node. */
+public final class HttpDriver implements BlobDriver {
+    /** Bounds the connections. Further requests wait, and their latency includes that. */
+    private static final int MAX_ACTIVE_REQUESTS = 512;
+
+    private static final long FIRST_STALL_TIMEOUT_NANOS = 400_000_000;
+    private static final long RETRY_DELAY_NANOS = 10_000_000;
+    private static final byte[] NO_BYTES = new byte[0];
+
+    private final NettyEventLoop loop;
+    private final HttpGateways gateways;
+    private final @Nullable String authorization;
+    private final Deque<Call> waitingCalls = new ArrayDeque<>();
+    private int activeCount;
+    private long retryCount;
+
+    /** Creates a driver that sends requests to the present elements of {@code nodes}. */
+    public HttpDriver(NettyEventLoop loop, Supplier<List<NodeInfo>> nodes, @Nullable ClientCredentials credentials) {
+        this.loop = loop;
+        this.gateways = new HttpGateways(loop, nodes, credentials);
+        this.authorization = credentials == null ? null : "Bearer " + credentials.getToken();
+    }
+
+    @Override
+    public void putBytes(Digest digest, byte[] bytes, Consumer<Reply> handler) {
+        Call call = new Call(HttpMethod.PUT, "/cas/" + digest, bytes.length, handler);
+        call.requestBody = bytes;
+        submitCall(call);
+    }
+
+    @Override
+    public void putStream(Digest digest, BlobContent content, Consumer<Reply> handler) {
+        Call call = new Call(HttpMethod.PUT, "/cas/" + digest, content.size(), handler);
+        call.streamedBody = content;
+        submitCall(call);
+    }
+
+    @Override
+    public void getBlob(Digest digest, ContentVerifier verifier, Consumer<Reply> handler) {
+        Call call = new Call(HttpMethod.GET, "/cas/" + digest, verifier.getExpectedSize(), handler);
+        call.verifier = verifier;
+        submitCall(call);
+    }
+
+    @Override
+    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+        byte[] json = Json.MAPPER.writeValueAsBytes(
+                Map.of("digests", digests.stream().map(Digest::toString).toList()));
+        Call call = new Call(HttpMethod.POST, "/v1/find-missing", json.length, handler);
+        call.requestBody = json;
+        submitCall(call);
+    }
+
+    @Override
+    public Map<String, Long> getCounters() {
+        return Map.of("retries", retryCount);
+    }
+
+    private void submitCall(Call call) {
+        if (activeCount < MAX_ACTIVE_REQUESTS) {
+            activeCount++;
+            call.startAttempt();
+        } else {
+            waitingCalls.add(call);
+        }
+    }
+
+    /** One operation, through all of its attempts. */
+    private final class Call implements HttpConnection.Exchange {
+        private final HttpMethod method;
+        private final String path;
+        private final long size;
+        private final long deadlineNanos;
+        private final Consumer<Reply> handler;
+        private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
+        private byte[] requestBody = NO_BYTES;
+        private @Nullable BlobContent streamedBody;
+        private @Nullable ContentVerifier verifier;
+        private HttpGateways.@Nullable Gateway gateway;
+        private int attemptCount;
+
+        Call(HttpMethod method, String path, long size, Consumer<Reply> handler) {
+            this.method = method;
+            this.path = path;
+            this.size = size;
+            this.deadlineNanos = loop.readNanos() + BlobDriver.computeTimeoutNanos(size);
+            this.handler = handler;
+        }
+
+        void startAttempt() {
+            long remainingNanos = deadlineNanos - loop.readNanos();
+            gateway = gateways.chooseGateway();
+            attemptCount++;
+            if (gateway == null || remainingNanos <= 0) {
+                retryOrFail(new Reply.Failed("UNREACHABLE", "no node or connection was available"));
+                return;
+            }
+            responseBody.reset();
+            if (verifier != null) {
+                verifier.restartContent();
+            }
+            // A gateway is silent while it stores a large blob, for a time that grows with the size.
+            long sizeNanos = BlobDriver.computeTimeoutNanos(size) - BlobDriver.computeTimeoutNanos(0);
+            gateway.startExchange(
+                    this, Math.min(remainingNanos, FIRST_STALL_TIMEOUT_NANOS * attemptCount + sizeNanos / 2));
+        }
+
+        @Override
+        public HttpRequest createRequest() {
+            HttpRequest request = streamedBody != null
+                    ? new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path)
+                    : new DefaultFullHttpRequest(
+                            HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(requestBody));
+            request.headers()
+                    .set(HttpHeaderNames.HOST, Objects.requireNonNull(gateway).getAuthority());
+            if (verifier == null) {
+                HttpUtil.setContentLength(request, size);
+            }
+            if (method.equals(HttpMethod.POST)) {
+                request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+            }
+            if (authorization != null) {
+                request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
+            }
+            return request;
+        }
+
+        @Override
+        public @Nullable BlobContent findStreamedBody() {
+            return streamedBody;
+        }
+
+        @Override
+        public void acceptBody(int status, byte[] bytes) {
+            if (verifier != null && status == 200) {
+                verifier.acceptBytes(bytes);
+            } else {
+                responseBody.writeBytes(bytes);
+            }
+        }
+
+        @Override
+        public void finishResponse(int status) {
+            Objects.requireNonNull(gateway).finishExchange(true);
+            Reply reply = parseReply(status);
+            if (status == 503
+                    || (reply instanceof Reply.Existence existence
+                            && !existence.undecided().isEmpty())) {
+                retryOrFail(reply);
+            } else {
+                finishCall(reply);
+            }
+        }
+
+        @Override
+        public void failAttempt(String code, String message) {
+            Objects.requireNonNull(gateway).finishExchange(false);
+            retryOrFail(new Reply.Failed(code, gateway.getAuthority() + ": " + message));
+        }
+
+        private Reply parseReply(int status) {
+            if (status == 404 && verifier != null) {
+                return Reply.NOT_FOUND;
+            } else if ((status == 200 || status == 201) && !method.equals(HttpMethod.POST)) {
+                return Reply.DONE;
+            }
+            try {
+                JsonNode document = Json.MAPPER.readTree(responseBody.toByteArray());
+                return status == 200
+                        ? new Reply.Existence(
+                                parseDigests(document.path("missing")), parseDigests(document.path("undecided")))
+                        : new Reply.Failed(
+                                document.path("code").asString("HTTP_" + status),
+                                document.path("message").asString(""));
+            } catch (JacksonException | IllegalArgumentException e) {
+                return new Reply.Failed("HTTP_" + status, "invalid response body: " + e.getMessage());
+            }
+        }
+
+        private void retryOrFail(Reply failure) {
+            long delayNanos = 1 + RETRY_DELAY_NANOS * (attemptCount - 1) * (attemptCount - 1);
+            if (deadlineNanos - loop.readNanos() > delayNanos + RETRY_DELAY_NANOS) {
+                retryCount++;
+                loop.schedule(delayNanos, this::startAttempt);
+            } else {
+                finishCall(failure);
+            }
+        }
+
+        private void finishCall(Reply reply) {
+            Call next = waitingCalls.poll();
+            if (next == null) {
+                activeCount--;
+            } else {
+                loop.execute(next::startAttempt);
+            }
+            handler.accept(reply);
+        }
+    }
+
+    private static List<Digest> parseDigests(JsonNode array) {
+        return array.valueStream()
+                .map(digest -> Digest.parse(digest.asString()))
+                .toList();
+    }
+}

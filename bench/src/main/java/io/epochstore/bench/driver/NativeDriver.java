@@ -1,0 +1,97 @@
+package io.epochstore.bench.driver;
+
+import io.epochstore.bench.blob.BlobContent;
+import io.epochstore.client.BlobSink;
+import io.epochstore.client.BlobSource;
+import io.epochstore.client.ChunkResult;
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.client.ProtocolClient;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The Java client with its default settings, called directly on its loop. */
+public final class NativeDriver implements BlobDriver {
+    private final ProtocolClient client;
+
+    public NativeDriver(EventLoop loop, Transport transport, List<Endpoint> seeds) {
+        this.client = new ProtocolClient(loop, transport, new ClientConfig(seeds), _ -> false);
+    }
+
+    @Override
+    public void putBytes(Digest digest, byte[] bytes, Consumer<Reply> handler) {
+        client.put(digest, bytes, result -> handler.accept(convertResult(result)));
+    }
+
+    @Override
+    public void putStream(Digest digest, BlobContent content, Consumer<Reply> handler) {
+        client.put(digest, new GeneratedSource(content), result -> handler.accept(convertResult(result)));
+    }
+
+    @Override
+    public void getBlob(Digest digest, ContentVerifier verifier, Consumer<Reply> handler) {
+        Consumer<GetResult> callback = result -> {
+            if (result instanceof GetResult.Found found) {
+                verifier.acceptBytes(found.content());
+                handler.accept(Reply.DONE);
+            } else {
+                handler.accept(result instanceof Failed failed ? convertFailure(failed) : Reply.NOT_FOUND);
+            }
+        };
+        if (verifier.getExpectedSize() <= Limits.CHUNK_BYTES) {
+            client.get(digest, callback);
+        } else {
+            BlobSink sink = (bytes, onWritten) -> {
+                verifier.acceptBytes(bytes);
+                onWritten.accept(null);
+            };
+            client.download(digest, 0, Long.MAX_VALUE, sink, callback);
+        }
+    }
+
+    @Override
+    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+        client.findMissing(
+                digests,
+                result -> handler.accept(
+                        switch (result) {
+                            case ExistenceResult.Checked checked ->
+                                new Reply.Existence(checked.missing(), checked.undecided());
+                            case Failed failed -> convertFailure(failed);
+                        }));
+    }
+
+    @Override
+    public Map<String, Long> getCounters() {
+        return client.getCounters();
+    }
+
+    private static Reply convertResult(PutResult result) {
+        return result instanceof Failed failed ? convertFailure(failed) : Reply.DONE;
+    }
+
+    private static Reply convertFailure(Failed failed) {
+        return new Reply.Failed(failed.code().name(), failed.message());
+    }
+
+    private record GeneratedSource(BlobContent content) implements BlobSource {
+        @Override
+        public long getSize() {
+            return content.size();
+        }
+
+        @Override
+        public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+            callback.accept(new ChunkResult.Chunk(content.generateBytes(offset, length)));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.epochstore.bench.event;
+
+import io.epochstore.bench.BenchException;
+import io.epochstore.bench.workload.Action;
+import io.epochstore.launcher.Polling;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.AdminException;
+import io.epochstore.launcher.admin.Operation;
+import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.launcher.admin.OperationType;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Sends operator events to the admin API. Its waits end only by an interrupt. Thread-safe. */
+public final class Operator {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration UNLIMITED = Duration.ofDays(30);
+
+    private final AdminClient admin;
+    private final Function<String, AdminClient> memberClients;
+
+    /** Takes a client of the whole ledger, and a factory of clients that send once to the member with a given name. */
+    public Operator(AdminClient admin, Function<String, AdminClient> memberClients) {
+        this.admin = admin;
+        this.memberClients = memberClients;
+    }
+
+    /** Repeats the request until it is accepted, and returns the operation's ID. */
+    public String submitUntilAccepted(Action action, List<String> names, Consumer<String> progressListener) {
+        String idempotencyKey = UUID.randomUUID().toString();
+        boolean isOutcomeUnknown = false;
+        while (true) {
+            try {
+                Operation operation = admin.submitOperation(createRequest(action, names), idempotencyKey);
+                if (operation.state() != Operation.State.REFUSED) {
+                    return operation.id();
+                }
+                isOutcomeUnknown = false;
+            } catch (AdminException e) {
+                progressListener.accept("not accepted: %s %s".formatted(e.getCode(), e.getMessage()));
+                isOutcomeUnknown = e.getCode().equals(AdminException.OUTCOME_UNKNOWN)
+                        || (isOutcomeUnknown && !e.getCode().equals(AdminException.UNSAFE));
+            }
+            // A refusal is final for its key. An unknown outcome is resolved only under the same key.
+            idempotencyKey =
+                    isOutcomeUnknown ? idempotencyKey : UUID.randomUUID().toString();
+            Polling.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /** Waits until the operation is done, or throws a {@link BenchException} if it ends otherwise. */
+    public void waitUntilDone(String operationId, Consumer<String> progressListener) {
+        Operation operation = admin.waitForOperation(
+                operationId,
+                UNLIMITED,
+                progress -> progressListener.accept(progress.document().toString()));
+        if (operation.state() != Operation.State.DONE) {
+            throw new BenchException("ended as %s", operation.document());
+        }
+    }
+
+    /** Sends the request once to one member, and returns the code of its refusal, or throws a {@link BenchException}. */
+    String requireRefusal(Action action, List<String> names, String memberName) {
+        try (AdminClient member = memberClients.apply(memberName)) {
+            Operation operation = member.submitOperation(createRequest(action, names));
+            throw new BenchException("expected a refusal, but %s answered %s", memberName, operation.document());
+        } catch (AdminException e) {
+            if (!e.isRefusal()) {
+                throw new BenchException(
+                        "expected a refusal, but got %s %s", e.getCode(), String.valueOf(e.getMessage()));
+            }
+            return e.getCode();
+        }
+    }
+
+    private static OperationRequest createRequest(Action action, List<String> names) {
+        return OperationRequest.of(OperationType.valueOf(action.name()), names).withReason("benchmark");
+    }
+}

@@ -1,0 +1,203 @@
+package io.epochstore.bench.load;
+
+import io.epochstore.bench.BenchException;
+import io.epochstore.bench.RunClock;
+import io.epochstore.bench.blob.BlobCatalog;
+import io.epochstore.bench.blob.BlobLog;
+import io.epochstore.bench.blob.KnownBlob;
+import io.epochstore.bench.blob.Preload;
+import io.epochstore.bench.check.CheckedClient;
+import io.epochstore.bench.check.CopyCounter;
+import io.epochstore.bench.check.ProblemLog;
+import io.epochstore.bench.check.Verdict;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The blobs for which one generator is responsible: its share of the preload, and what its instances wrote. */
+public final class BlobSet {
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int MAX_CONCURRENCY = 2048;
+    private static final long TARGET_IN_FLIGHT_BYTES = 64 << 20;
+    private static final int MAX_RETRIED_FAILURES = 5000;
+
+    private final List<ClientInstance> instances;
+    private final BlobCatalog catalog;
+    private final Preload preload;
+    private final Share share;
+    private final int concurrency;
+
+    public BlobSet(LoadContext context) {
+        this.instances = context.instances();
+        this.catalog = context.catalog();
+        this.preload = context.preload();
+        this.share = context.share();
+        double totalConcurrency = Math.min(MAX_CONCURRENCY, TARGET_IN_FLIGHT_BYTES / catalog.estimateMeanSize());
+        this.concurrency = Math.max(1, (int) totalConcurrency / instances.size());
+    }
+
+    /** Writes this generator's share of the preload, or throws a {@link BenchException}. */
+    public void writePreload() {
+        AtomicReference<@Nullable Verdict> failure = new AtomicReference<>();
+        ClosedLoop.runInParallel(instances.size(), index -> {
+            CheckedClient client = instances.get(index).createCheckedClient(catalog);
+            Iterator<KnownBlob> blobs =
+                    streamPreload(index).takeWhile(_ -> failure.get() == null).iterator();
+            return ClosedLoop.startTasks(
+                    instances.get(index).loop(),
+                    blobs,
+                    concurrency,
+                    (blob, onDone) -> runWithRetries(
+                            MAX_ATTEMPTS,
+                            handler -> client.putBlob(blob, client.getContent(blob), handler),
+                            verdict -> {
+                                if (!verdict.isOk()) {
+                                    failure.set(verdict);
+                                }
+                                onDone.run();
+                            }));
+        });
+        Verdict verdict = failure.get();
+        if (verdict != null) {
+            throw new BenchException("a preload write failed %d times: %s", MAX_ATTEMPTS, verdict.describeProblem());
+        }
+    }
+
+    public long countBlobs() {
+        return IntStream.range(0, instances.size())
+                .mapToLong(index -> streamBlobs(index).count())
+                .sum();
+    }
+
+    /** Sums the sizes of the blobs whose digests match {@code filter}. */
+    public long sumBytes(Predicate<Digest> filter) {
+        return IntStream.range(0, instances.size())
+                .boxed()
+                .flatMap(this::streamBlobs)
+                .filter(blob -> filter.test(blob.digest()))
+                .mapToLong(blob -> catalog.getContent(blob.blobId()).size())
+                .sum();
+    }
+
+    /** Reads every blob, and returns the number that did not come back intact. */
+    public long countLostBlobs(ProblemLog problems) {
+        AtomicLong lostCount = new AtomicLong();
+        ClosedLoop.runInParallel(instances.size(), index -> {
+            CheckedClient client = instances.get(index).createCheckedClient(catalog);
+            return ClosedLoop.startTasks(
+                    instances.get(index).loop(), streamBlobs(index).iterator(), concurrency, (blob, onDone) -> {
+                        // On a dead cluster each read would take its whole timeout, and the result is already decided.
+                        if (lostCount.get() > MAX_RETRIED_FAILURES) {
+                            problems.addProblems(
+                                    "read_back skipped", 1, () -> "read_back skipped after too many lost blobs");
+                            onDone.run();
+                            return;
+                        }
+                        runWithRetries(
+                                MAX_ATTEMPTS,
+                                handler -> client.getBlob(blob, client.getContent(blob), handler),
+                                verdict -> {
+                                    if (!verdict.isOk()) {
+                                        lostCount.incrementAndGet();
+                                        problems.addProblems(
+                                                "read_back " + verdict.reason(),
+                                                1,
+                                                () -> "read_back " + verdict.describeProblem());
+                                    }
+                                    onDone.run();
+                                });
+                    });
+        });
+        return lostCount.get();
+    }
+
+    /**
+     * The outcome of {@link #waitForCopies}.
+     *
+     * @param underReplicatedCount the blobs that were not seen with 3 copies in time
+     * @param reachedNanos when the last blob was seen with 3 copies, or when the wait ended
+     */
+    public record CopyAudit(long underReplicatedCount, long reachedNanos) {}
+
+    /** Asks the nodes for the copies of all blobs, and again for those with fewer than 3, until {@code deadlineNanos}. */
+    public CopyAudit waitForCopies(
+            Supplier<ClusterMap> latestMap, RunClock clock, long deadlineNanos, ProblemLog problems)
+            throws InterruptedException {
+        // The first pass may be long, and is not charged to the store unless it finds a missing copy.
+        long reachedNanos = clock.readNanos();
+        List<BlobLog> remaining = findUnderReplicated(latestMap.get(), this::streamBlobs);
+        while (sumSizes(remaining) > 0 && clock.readNanos() < deadlineNanos) {
+            Thread.sleep(100);
+            List<BlobLog> previous = remaining;
+            remaining = findUnderReplicated(latestMap.get(), index -> streamLog(previous.get(index)));
+            reachedNanos = clock.readNanos();
+        }
+        long count = sumSizes(remaining);
+        remaining.stream()
+                .flatMap(BlobSet::streamLog)
+                .findFirst()
+                .ifPresent(blob -> problems.addProblems(
+                        "under_replicated", count, () -> "blob %s has fewer than 3 copies".formatted(blob.digest())));
+        return new CopyAudit(count, reachedNanos);
+    }
+
+    private List<BlobLog> findUnderReplicated(ClusterMap map, IntFunction<Stream<KnownBlob>> blobsOfInstance) {
+        List<BlobLog> results = instances.stream().map(_ -> new BlobLog()).toList();
+        ClosedLoop.runInParallel(instances.size(), index -> {
+            CopyCounter counter = new CopyCounter(instances.get(index).transport(), map);
+            Iterator<List<KnownBlob>> batches = blobsOfInstance
+                    .apply(index)
+                    .gather(Gatherers.windowFixed(Limits.MAX_MESSAGE_DIGESTS))
+                    .iterator();
+            return ClosedLoop.startTasks(
+                    instances.get(index).loop(),
+                    batches,
+                    2,
+                    (batch, onDone) -> counter.findUnderReplicated(batch, blobs -> {
+                        blobs.forEach(results.get(index)::appendBlob);
+                        onDone.run();
+                    }));
+        });
+        return results;
+    }
+
+    private static void runWithRetries(
+            int attemptCount, Consumer<Consumer<Verdict>> operation, Consumer<Verdict> handler) {
+        operation.accept(verdict -> {
+            if (verdict.status() == Verdict.Status.FAILED && attemptCount > 1) {
+                runWithRetries(attemptCount - 1, operation, handler);
+            } else {
+                handler.accept(verdict);
+            }
+        });
+    }
+
+    private Stream<KnownBlob> streamPreload(int index) {
+        return preload.streamShare(share.index() + share.count() * index, share.count() * instances.size());
+    }
+
+    private Stream<KnownBlob> streamBlobs(int index) {
+        return Stream.concat(
+                streamPreload(index), streamLog(instances.get(index).acknowledgedBlobs()));
+    }
+
+    private static Stream<KnownBlob> streamLog(BlobLog log) {
+        return IntStream.range(0, log.getSize()).mapToObj(log::getBlob);
+    }
+
+    private static long sumSizes(List<BlobLog> logs) {
+        return logs.stream().mapToLong(BlobLog::getSize).sum();
+    }
+}

@@ -1,0 +1,99 @@
+package io.epochstore.bench.load;
+
+import io.epochstore.bench.RunClock;
+import io.epochstore.bench.check.FailedOperation;
+import io.epochstore.bench.check.OperationKind;
+import io.epochstore.bench.check.ProblemLog;
+import io.epochstore.bench.check.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The outcomes of one client instance's operations. Confined to its loop until the load ends. */
+public final class LoadRecorder {
+    /** Bounds memory. A failure beyond this many counts as failed, even if a fault would have excused it. */
+    private static final int MAX_KEPT_FAILURES = 250_000;
+
+    private final int instanceIndex;
+    private final ProblemLog problems;
+    private final List<SecondStatistics> seconds;
+    private final SecondStatistics warmup = new SecondStatistics();
+    private final List<FailedOperation> failures = new ArrayList<>();
+    private long wrongCount;
+    private long failedCount;
+    private long permittedCount;
+
+    public LoadRecorder(int instanceIndex, double durationSeconds, ProblemLog problems) {
+        this.instanceIndex = instanceIndex;
+        this.problems = problems;
+        this.seconds = Stream.generate(SecondStatistics::new)
+                .limit((long) Math.ceil(durationSeconds))
+                .toList();
+    }
+
+    void recordOffer(long startNanos, long nowNanos) {
+        getSecond(startNanos).recordOffer(nowNanos - startNanos);
+    }
+
+    void recordSuccess(OperationKind kind, long startNanos, long endNanos) {
+        getSecond(startNanos).recordSuccess(kind, endNanos - startNanos);
+    }
+
+    void recordFailure(OperationKind kind, long startNanos, long endNanos, Verdict verdict) {
+        if (verdict.status() == Verdict.Status.WRONG) {
+            wrongCount++;
+            problems.addOperation(kind, startNanos, verdict);
+        } else if (failures.size() < MAX_KEPT_FAILURES && !verdict.blobs().isEmpty()) {
+            failures.add(new FailedOperation(kind, instanceIndex, startNanos, endNanos, verdict));
+        } else {
+            failedCount++;
+            problems.addOperation(kind, startNanos, verdict);
+        }
+    }
+
+    void recordUnanswered(long count) {
+        failedCount += count;
+        problems.addProblems(
+                "unanswered", count, () -> "%d operations got neither an answer nor an error".formatted(count));
+    }
+
+    /** Divides the kept failures into permitted and failed ones. Called once, after the load. */
+    public void classifyFailures(Predicate<FailedOperation> isPermitted) {
+        for (FailedOperation failure : failures) {
+            if (isPermitted.test(failure)) {
+                permittedCount++;
+                getSecond(failure.startNanos()).recordPermittedFailure();
+            } else {
+                failedCount++;
+                problems.addOperation(failure.kind(), failure.startNanos(), failure.verdict());
+            }
+        }
+        failures.clear();
+    }
+
+    public long getWrongCount() {
+        return wrongCount;
+    }
+
+    public long getFailedCount() {
+        return failedCount;
+    }
+
+    public long getPermittedCount() {
+        return permittedCount;
+    }
+
+    /** Sums the timed seconds of several instances. */
+    public static List<SecondStatistics> mergeSeries(List<LoadRecorder> recorders) {
+        return SecondStatistics.mergeSeries(recorders.stream()
+                .map(recorder -> recorder.seconds.stream()
+                        .map(SecondStatistics::createSnapshot)
+                        .toList())
+                .toList());
+    }
+
+    private SecondStatistics getSecond(long nanos) {
+        return nanos < 0 ? warmup : seconds.get((int) Math.min(nanos / RunClock.NANOS_PER_SECOND, seconds.size() - 1));
+    }
+}

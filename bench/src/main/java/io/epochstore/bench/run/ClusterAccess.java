@@ -1,0 +1,34 @@
+package io.epochstore.bench.run;
+
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.NettyTransport;
+import io.epochstore.net.security.ClientCredentials;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a generator reaches a cluster.
+ *
+ * @param isPartitionable whether each client instance binds its own loopback address, by which {@link LocalFaults} cuts it off
+ * @param fatalErrorHandler receives a programmer error of any event loop
+ */
+public record ClusterAccess(
+        List<Endpoint> seeds,
+        AdminClient admin,
+        @Nullable ClientCredentials credentials,
+        boolean isPartitionable,
+        Consumer<Throwable> fatalErrorHandler) {
+
+    NettyEventLoop createLoop(String threadName) {
+        return new NettyEventLoop(threadName, fatalErrorHandler);
+    }
+
+    Transport createTransport(NettyEventLoop loop, @Nullable InetAddress localAddress) {
+        return new NettyTransport(loop, null, credentials, localAddress);
+    }
+}

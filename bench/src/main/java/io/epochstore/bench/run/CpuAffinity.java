@@ -1,0 +1,60 @@
+package io.epochstore.bench.run;
+
+import io.epochstore.bench.BenchException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Keeps the generator off the servers' CPUs. Needs Linux and {@code taskset}. */
+public final class CpuAffinity {
+    private static final Pattern RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
+    private static final String STATUS_KEY = "Cpus_allowed_list:";
+
+    private CpuAffinity() {}
+
+    /** Parses a list such as {@code 0-7,16}, or throws a {@link BenchException}. */
+    public static BitSet parseCpuList(String list) {
+        BitSet cpus = new BitSet();
+        for (String range : list.split(",", -1)) {
+            Matcher matcher = RANGE.matcher(range.strip());
+            int first = matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
+            int last = first >= 0 && matcher.group(2) != null ? Integer.parseInt(matcher.group(2)) : first;
+            if (first < 0 || last < first) {
+                throw new BenchException("invalid CPU list '%s', expected numbers and ranges such as 0-7,16", list);
+            }
+            cpus.set(first, last + 1);
+        }
+        return cpus;
+    }
+
+    public static String formatCpuList(BitSet cpus) {
+        return cpus.stream().mapToObj(Integer::toString).collect(Collectors.joining(","));
+    }
+
+    /** Confines all threads of this process to its CPUs outside {@code serverCpus}, and returns their number, or 0. */
+    public static int confineToOtherCpus(BitSet serverCpus) throws IOException, InterruptedException {
+        BitSet cpus = Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(STATUS_KEY))
+                .map(line -> parseCpuList(line.substring(STATUS_KEY.length())))
+                .findFirst()
+                .orElseThrow();
+        cpus.andNot(serverCpus);
+        if (!cpus.isEmpty()) {
+            String pid = Long.toString(ProcessHandle.current().pid());
+            ProcessBuilder taskset = new ProcessBuilder(
+                            "taskset", "--all-tasks", "--pid", "--cpu-list", formatCpuList(cpus), pid)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+            // Twice, because a thread that starts or ends during one pass is missed or fails it.
+            int firstExitCode = taskset.start().waitFor();
+            if (taskset.start().waitFor() != 0 && firstExitCode != 0) {
+                throw new BenchException("taskset cannot confine the generator to CPUs %s", formatCpuList(cpus));
+            }
+        }
+        return cpus.cardinality();
+    }
+}

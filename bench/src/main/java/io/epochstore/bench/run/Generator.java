@@ -1,0 +1,91 @@
+package io.epochstore.bench.run;
+
+import io.epochstore.bench.driver.BlobDriver;
+import io.epochstore.bench.driver.HttpDriver;
+import io.epochstore.bench.driver.NativeDriver;
+import io.epochstore.bench.event.FaultLog;
+import io.epochstore.bench.event.LocalFaults;
+import io.epochstore.bench.load.ClientInstance;
+import io.epochstore.bench.load.Share;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.net.NettyEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The client instances of one generator process, and its view of the cluster. */
+public final class Generator implements AutoCloseable {
+    /** Each instance needs its own loopback address in a workload with a partition. */
+    public static final int MAX_INSTANCE_COUNT = 250;
+
+    private final ClusterAccess access;
+    private final Protocol protocol;
+    private final Share share;
+    private final MapObserver observer;
+    private final FaultLog faults = new FaultLog();
+    private final List<NettyEventLoop> loops = new ArrayList<>();
+    private final List<ClientInstance> instances;
+
+    public Generator(ClusterAccess access, Protocol protocol, Share share, int instanceCount) {
+        this.access = access;
+        this.protocol = protocol;
+        this.share = share;
+        this.observer = new MapObserver(access);
+        this.instances = IntStream.range(0, instanceCount)
+                .mapToObj(index -> createInstance(share.index() * MAX_INSTANCE_COUNT + index))
+                .toList();
+    }
+
+    public AdminClient getAdmin() {
+        return access.admin();
+    }
+
+    public Protocol getProtocol() {
+        return protocol;
+    }
+
+    public Share getShare() {
+        return share;
+    }
+
+    public MapObserver getObserver() {
+        return observer;
+    }
+
+    public List<ClientInstance> getInstances() {
+        return instances;
+    }
+
+    FaultLog getFaults() {
+        return faults;
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(NettyEventLoop::close);
+        observer.close();
+    }
+
+    private ClientInstance createInstance(int index) {
+        NettyEventLoop loop = access.createLoop("bench-client-" + index);
+        loops.add(loop);
+        Transport transport =
+                access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
+        BlobDriver driver = protocol == Protocol.NATIVE
+                ? new NativeDriver(loop, transport, access.seeds())
+                : new HttpDriver(loop, () -> listGateways(index), access.credentials());
+        return new ClientInstance(index, loop, driver, transport);
+    }
+
+    /** A local partition leaves the HTTP ports open, so an instance keeps to the nodes on its own side by itself. */
+    private List<NodeInfo> listGateways(int instanceIndex) {
+        return observer.getMap().nodes().stream()
+                .filter(node -> node.state() != NodeState.PENDING && node.state() != NodeState.RETIRED)
+                .filter(node -> !faults.isCutOff(instanceIndex, node.name()))
+                .filter(node -> node.isLive() || faults.isOnFarSide(instanceIndex))
+                .toList();
+    }
+}

@@ -1,0 +1,13 @@
+package io.epochstore.bench.run;
+
+import java.util.Locale;
+
+/** How the client instances talk to the store. */
+public enum Protocol {
+    NATIVE,
+    HTTP;
+
+    public String getKey() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,98 @@
+package io.epochstore.bench.run;
+
+import io.epochstore.launcher.ClusterManifest;
+import io.epochstore.launcher.ClusterOptions;
+import io.epochstore.launcher.LocalCluster;
+import io.epochstore.net.security.ClientCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster for one run. Closing it kills its processes and deletes its data, and its logs unless they are kept. */
+public final class TemporaryCluster implements AutoCloseable {
+    private final Path directory;
+    private final Consumer<String> log;
+    private @Nullable LocalCluster cluster;
+    private @Nullable ServerMonitor monitor;
+    private boolean keepsLogs = true;
+
+    /** Uses {@code requestedDirectory} if it is empty or absent, and otherwise a new directory inside it. */
+    public TemporaryCluster(@Nullable Path requestedDirectory, Consumer<String> log) throws IOException {
+        this.log = log;
+        if (requestedDirectory == null) {
+            directory = Files.createTempDirectory("epochstore-bench-");
+        } else {
+            try (Stream<Path> entries = Files.list(Files.createDirectories(requestedDirectory))) {
+                directory = entries.findAny().isEmpty()
+                        ? requestedDirectory
+                        : Files.createTempDirectory(requestedDirectory, "bench-");
+            }
+        }
+        if (Files.getFileStore(directory).type().equals("tmpfs")) {
+            log.accept("warning: %s is in memory, where fsync costs nothing; choose a disk with --dir"
+                    .formatted(directory));
+        }
+    }
+
+    /** Starts the cluster with {@code spareNodeCount} more nodes that are not added, and returns once it has settled. */
+    public LocalCluster startCluster(ClusterOptions options, int spareNodeCount) {
+        log.accept("starting the cluster in " + directory);
+        LocalCluster started = LocalCluster.startCluster(directory, options);
+        cluster = started;
+        monitor = new ServerMonitor(started);
+        if (spareNodeCount > 0) {
+            started.spawnNodes(spareNodeCount);
+        }
+        started.getAdminClient().waitUntilSettled(Duration.ofMinutes(2));
+        return started;
+    }
+
+    public ServerMonitor getMonitor() {
+        return Objects.requireNonNull(monitor);
+    }
+
+    public ClusterAccess createAccess(boolean isPartitionable, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        LocalCluster started = Objects.requireNonNull(cluster);
+        ClusterManifest manifest = started.getManifest();
+        String caFile = manifest.caFile();
+        ClientCredentials credentials =
+                caFile == null ? null : ClientCredentials.load(Path.of(caFile), manifest.adminToken());
+        return new ClusterAccess(
+                manifest.listNodeEndpoints(),
+                started.getAdminClient(),
+                credentials,
+                isPartitionable,
+                fatalErrorHandler);
+    }
+
+    /** Marks the run as successful, so that its logs are not needed. */
+    public void discardLogs() {
+        keepsLogs = false;
+    }
+
+    @Override
+    public void close() {
+        Thread.interrupted(); // The interrupt that aborted the run must not abort the cleanup.
+        if (monitor != null) {
+            monitor.close();
+        }
+        if (cluster == null && !Files.exists(directory.resolve(ClusterManifest.FILE_NAME))) {
+            return;
+        }
+        try (LocalCluster stopped = cluster != null ? cluster : LocalCluster.openCluster(directory)) {
+            if (keepsLogs) {
+                stopped.killAll();
+                stopped.getManifest().listProcesses().forEach(process -> stopped.wipeProcess(process.name()));
+                log.accept("the logs are kept in " + directory);
+            } else {
+                stopped.destroyCluster();
+            }
+        }
+    }
+}

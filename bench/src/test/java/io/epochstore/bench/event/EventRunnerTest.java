@@ -1,0 +1,128 @@
+package io.epochstore.bench.event;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.epochstore.bench.Fixtures;
+import io.epochstore.bench.RunClock;
+import io.epochstore.bench.check.MapTimeline;
+import io.epochstore.bench.workload.Workload;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.Polling;
+import io.epochstore.launcher.admin.AdminClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs events against an admin API that refuses a number of requests, and whose operations end when the test says so. */
+class EventRunnerTest {
+    private static final String REFUSED_DRAIN = "{'at_s': 0, 'action': 'drain', 'expect': 'refused'}";
+
+    private final ClusterMap map = Fixtures.createMap(1, 6, 0);
+    private final MapTimeline maps = new MapTimeline(map);
+    private final FaultLog faults = new FaultLog();
+    private final RunClock clock = RunClock.createStartingIn(0);
+    private final AtomicInteger submissionCount = new AtomicInteger();
+    private volatile int refusalCount;
+    private volatile String operationState = "done";
+    private HttpServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            boolean isRefused =
+                    exchange.getRequestMethod().equals("POST") && submissionCount.incrementAndGet() <= refusalCount;
+            String body = isRefused
+                    ? "{\"code\": \"UNSAFE\"}"
+                    : "{\"id\": \"1\", \"state\": \"%s\"}".formatted(operationState);
+            exchange.sendResponseHeaders(isRefused ? 409 : 200, body.length());
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void retriesUntilAccepted() throws InterruptedException {
+        refusalCount = 2;
+
+        assertThat(runEvents("{'at_s': 0, 'action': 'drain'}").listResults()).allMatch(EventResult::expected);
+        assertThat(submissionCount).hasValue(3);
+    }
+
+    @Test
+    void injectsFaultDuringDrainButDelaysRetirement() throws InterruptedException {
+        operationState = "running";
+        EventRunner runner = startEvents("""
+                {'at_s': 0, 'action': 'drain', 'label': 'a'}, {'at_s': 0, 'action': 'kill', 'select': 'a'},
+                {'at_s': 0, 'action': 'retire', 'select': 'a'}""");
+
+        Polling.waitUntil(
+                "the kill",
+                Duration.ofMinutes(1),
+                () -> runner.listResults().get(1).expected());
+
+        assertThat(runner.listResults().get(2).startS()).isNull();
+        runner.finishEvents(0);
+        assertThat(runner.listResults()).extracting(EventResult::expected).containsExactly(false, true, false);
+        assertThat(submissionCount).hasValue(1);
+    }
+
+    @Test
+    void reportsAcceptanceOfRequestThatMustBeRefused() throws InterruptedException {
+        assertThat(runEvents(REFUSED_DRAIN).listResults().getFirst().outcome()).startsWith("expected a refusal");
+    }
+
+    @Test
+    void reportsRefusedRequestThatTakesEffectLater() throws InterruptedException {
+        refusalCount = 1;
+        EventRunner runner = runEvents(REFUSED_DRAIN);
+        assertThat(runner.listResults().getFirst().expected()).isTrue();
+
+        List<NodeInfo> nodes = map.nodes().stream()
+                .map(node -> node.withState(NodeState.DRAINING, 0))
+                .toList();
+        maps.addMap(
+                clock.readNanos(),
+                new ClusterMap(map.clusterId(), 2, 4, map.settings(), nodes, map.assignments(), List.of()));
+
+        assertThat(runner.listResults().getFirst().expected()).isFalse();
+    }
+
+    private EventRunner runEvents(String events) throws InterruptedException {
+        EventRunner runner = startEvents(events);
+        runner.finishEvents(RunClock.toNanos(60));
+        return runner;
+    }
+
+    private EventRunner startEvents(String events) {
+        Workload workload = Fixtures.createWorkload(events);
+        FaultInjector injector = new ExternalFaults(
+                new FaultSchedule(workload, map, Fixtures.LEDGER_NAMES, 1), maps, clock, 0, Set.of());
+        Operator operator = new Operator(createAdminClient(), _ -> createAdminClient());
+        EventRunner runner = new EventRunner(workload, clock, maps, faults, injector, operator);
+        runner.startEvents();
+        return runner;
+    }
+
+    private AdminClient createAdminClient() {
+        return new AdminClient(
+                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "token", null);
+    }
+}
