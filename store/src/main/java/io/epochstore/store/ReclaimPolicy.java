@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-
 /**
  * How the space of released blobs is reclaimed. journal/space-reclamation.md compares the choices.
  *

@@ -41,15 +41,18 @@ public record StoreOptions(
     }
 
     public StoreOptions withCapacityBytes(long bytes) {
-        return new StoreOptions(clusterId, nodeName, bytes, segmentBytes, maxQueuedBytes, maxOpenSegments, reclaimPolicy);
+        return new StoreOptions(
+                clusterId, nodeName, bytes, segmentBytes, maxQueuedBytes, maxOpenSegments, reclaimPolicy);
     }
 
     public StoreOptions withSegmentBytes(int bytes) {
-        return new StoreOptions(clusterId, nodeName, capacityBytes, bytes, maxQueuedBytes, maxOpenSegments, reclaimPolicy);
+        return new StoreOptions(
+                clusterId, nodeName, capacityBytes, bytes, maxQueuedBytes, maxOpenSegments, reclaimPolicy);
     }
 
     public StoreOptions withReclaimPolicy(ReclaimPolicy policy) {
-        return new StoreOptions(clusterId, nodeName, capacityBytes, segmentBytes, maxQueuedBytes, maxOpenSegments, policy);
+        return new StoreOptions(
+                clusterId, nodeName, capacityBytes, segmentBytes, maxQueuedBytes, maxOpenSegments, policy);
     }
 
     /** Returns the file system space that blobs leave free, so that compaction can run on a full disk. */

@@ -1,0 +1,62 @@
+package io.epochstore.store;
+
+import io.epochstore.store.format.MirroredFile;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Keeps a {@link MirroredFile} up to date with a versioned value, one save at a time. */
+final class BackgroundSaver {
+    private final StoreContext context;
+    private final MirroredFile file;
+    private final LongSupplier versionSupplier;
+    private final Supplier<Supplier<byte[]>> snapshotSupplier;
+    private Consumer<WriteResult> listener = _ -> {};
+    private long savedVersion;
+    private boolean isSaving;
+    private boolean isSaveRequested;
+
+    /** {@code snapshotSupplier} captures the value on the loop, and returns an encoder that runs off it. */
+    BackgroundSaver(
+            StoreContext context,
+            MirroredFile file,
+            long savedVersion,
+            LongSupplier versionSupplier,
+            Supplier<Supplier<byte[]>> snapshotSupplier) {
+        this.context = context;
+        this.file = file;
+        this.savedVersion = savedVersion;
+        this.versionSupplier = versionSupplier;
+        this.snapshotSupplier = snapshotSupplier;
+    }
+
+    /** Sets what is told the outcome of each save. */
+    void setListener(Consumer<WriteResult> listener) {
+        this.listener = listener;
+    }
+
+    boolean isSaved(long version) {
+        return savedVersion >= version;
+    }
+
+    /** Saves the value if it has changed, now or after the save in progress. */
+    void requestSave() {
+        long version = versionSupplier.getAsLong();
+        isSaveRequested = isSaving;
+        if (isSaving || isSaved(version) || context.tasks().hasFailed()) {
+            return;
+        }
+        isSaving = true;
+        Supplier<byte[]> encoder = snapshotSupplier.get();
+        context.tasks().submitTimedWrite(context.executors().background(), () -> file.save(encoder.get()), result -> {
+            isSaving = false;
+            if (result == WriteResult.OK) {
+                savedVersion = version;
+            }
+            if (isSaveRequested) {
+                requestSave();
+            }
+            listener.accept(result);
+        });
+    }
+}

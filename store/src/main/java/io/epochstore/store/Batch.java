@@ -1,0 +1,98 @@
+package io.epochstore.store;
+
+import io.epochstore.core.disk.Disk;
+import io.epochstore.core.disk.DiskFullException;
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.RecordFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of one group commit, with their locations. Filled on the loop, and then written by one task. */
+final class Batch {
+    /** A write and the copy that it makes. */
+    static final class Item {
+        final Write write;
+        final Copy copy;
+
+        /** Set if this item's rename failed, which leaves the others unaffected. */
+        @Nullable
+        IOException failure;
+
+        Item(Write write, Copy copy) {
+            this.write = write;
+            this.copy = copy;
+        }
+    }
+
+    private static final int MAX_BYTES = 16 << 20;
+
+    final List<Item> items = new ArrayList<>();
+
+    private final ActiveSegment target;
+    private final long startOffset;
+    private final int maxEndOffset;
+    private long endOffset;
+    private long queuedBytes;
+
+    Batch(ActiveSegment target, int segmentBytes) {
+        this.target = target;
+        startOffset = target.segment.sizeBytes;
+        endOffset = startOffset;
+        maxEndOffset = segmentBytes;
+    }
+
+    boolean isFull() {
+        return queuedBytes >= MAX_BYTES || endOffset >= maxEndOffset;
+    }
+
+    void addWrite(Write write, long sequence) {
+        Copy copy = write.source instanceof Write.StagedFile
+                ? new Copy(write.digest, sequence, write.size, Copy.NO_SEGMENT, 0)
+                : new Copy(write.digest, sequence, write.size, target.segment.id, (int) endOffset);
+        items.add(new Item(write, copy));
+        endOffset += write.getRecordBytes();
+        queuedBytes += write.getQueuedBytes();
+    }
+
+    /** Makes the batch durable. Blocks. */
+    void commit(Disk disk, RecordFormat format) throws IOException {
+        List<byte[]> parts = new ArrayList<>(2 * items.size());
+        for (Item item : items) {
+            RecordFormat.Content content = switch (item.write.source) {
+                case Write.Append append -> append.content();
+                case Write.Relocation relocation -> relocation.content();
+                case Write.StagedFile _ -> null;
+            };
+            if (content != null) {
+                parts.add(format.encodeBlobHeader(item.copy, content));
+                parts.add(content.bytes());
+            }
+        }
+        if (!parts.isEmpty()) {
+            target.writeRecords(startOffset, parts.toArray(byte[][]::new));
+        }
+        if (parts.size() < 2 * items.size()) {
+            renameStagedFiles(disk);
+        }
+    }
+
+    private void renameStagedFiles(Disk disk) throws IOException {
+        for (Item item : items) {
+            if (item.write.source instanceof Write.StagedFile(String name)) {
+                try {
+                    disk.renameFile(name, item.copy.getFileName());
+                } catch (DiskFullException e) {
+                    item.failure = e;
+                }
+            }
+        }
+        try {
+            disk.syncDirectory();
+        } catch (DiskFullException e) {
+            // The renames cannot be undone, so this must fail the store.
+            throw new IOException("cannot sync the directory", e);
+        }
+    }
+}

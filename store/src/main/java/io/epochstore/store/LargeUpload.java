@@ -1,0 +1,224 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.format.RecordFormat;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages a large blob in its own file. One thread hashes the chunks while another writes them, each in order. The first
+ * failure ends the upload, and is the result of every later call.
+ */
+final class LargeUpload implements BlobStore.Upload {
+    private record Chunk(int index, byte[] bytes, Consumer<WriteResult> callback) {}
+
+    private final StoreContext context;
+    private final CommitQueue commits;
+    private final UploadBudget budget;
+    private final Digest digest;
+    private final long size;
+    private final String fileName;
+    private final int chunkCount;
+    private final long writeTimeMillis;
+    private final MessageDigest hasher = Digest.createHasher();
+    private final Deque<Chunk> unansweredChunks = new ArrayDeque<>();
+
+    /** Used by one write task at a time. */
+    private @Nullable DiskFile file;
+
+    private WriteResult status;
+    private int receivedCount;
+    private int hashedCount;
+    private int writtenCount;
+    private boolean isHashing;
+    private boolean isWriting;
+    private boolean isEnded;
+    private long reservedBytes;
+    private long allocatedBytes;
+
+    LargeUpload(
+            StoreContext context, CommitQueue commits, UploadBudget budget, long uploadId, Digest digest, long size) {
+        this.context = context;
+        this.commits = commits;
+        this.budget = budget;
+        this.digest = digest;
+        this.size = size;
+        fileName = FileNames.formatStaged(uploadId);
+        chunkCount = RecordFormat.countChunks(size);
+        writeTimeMillis = context.loop().readWallClockMillis();
+        status = context.tasks().checkWritable();
+    }
+
+    /** Reserves the space of the whole blob. */
+    void start() {
+        if (status != WriteResult.OK || !budget.tryAddUpload(this)) {
+            fail(WriteResult.OVERLOADED);
+        } else if (context.space().tryReserve(RecordFormat.countDiskBytes(size))) {
+            reservedBytes = RecordFormat.countDiskBytes(size);
+        } else {
+            fail(WriteResult.NO_SPACE);
+        }
+    }
+
+    @Override
+    public void writeChunk(byte[] content, Consumer<WriteResult> callback) {
+        if (receivedCount == chunkCount || content.length != RecordFormat.getChunkLength(size, receivedCount)) {
+            fail(WriteResult.DIGEST_MISMATCH);
+        } else if (status == WriteResult.OK && !budget.tryAddChunk(content.length)) {
+            fail(WriteResult.OVERLOADED);
+        }
+        if (status != WriteResult.OK) {
+            callback.accept(status);
+            return;
+        }
+        unansweredChunks.add(new Chunk(receivedCount++, content, callback));
+        advance();
+    }
+
+    @Override
+    public void commit(Consumer<WriteResult> callback) {
+        if (isEnded || Math.min(hashedCount, writtenCount) < chunkCount) {
+            fail(WriteResult.DIGEST_MISMATCH);
+            callback.accept(status);
+            return;
+        }
+        isEnded = true;
+        budget.removeUpload(this);
+        Write write = new Write(digest, size, new Write.StagedFile(fileName));
+        commits.submitWrite(write, result -> {
+            if (!write.isListed) {
+                deleteFile();
+            }
+            callback.accept(result);
+        });
+    }
+
+    @Override
+    public void abort() {
+        fail(WriteResult.OVERLOADED);
+    }
+
+    private void advance() {
+        if (status == WriteResult.OK && !isHashing && hashedCount < receivedCount) {
+            hashChunks(listChunksFrom(hashedCount));
+        }
+        if (status == WriteResult.OK && !isWriting && writtenCount < receivedCount) {
+            writeChunks(listChunksFrom(writtenCount));
+        }
+        while (!unansweredChunks.isEmpty()
+                && (status != WriteResult.OK
+                        || unansweredChunks.getFirst().index() < Math.min(hashedCount, writtenCount))) {
+            Chunk chunk = unansweredChunks.removeFirst();
+            budget.removeChunk(chunk.bytes().length);
+            chunk.callback().accept(status);
+        }
+    }
+
+    /** Takes only part of the window, so that the sender refills the rest meanwhile. */
+    private List<Chunk> listChunksFrom(int index) {
+        return unansweredChunks.stream()
+                .filter(chunk -> chunk.index() >= index)
+                .limit(Limits.UPLOAD_WINDOW_CHUNKS / 4)
+                .toList();
+    }
+
+    private void hashChunks(List<Chunk> chunks) {
+        isHashing = true;
+        Supplier<Boolean> work = () -> {
+            chunks.forEach(chunk -> hasher.update(chunk.bytes()));
+            return !containsLastChunk(chunks)
+                    || Digest.fromBytes(hasher.digest()).equals(digest);
+        };
+        context.loop().offload(work, isMatch -> {
+            isHashing = false;
+            if (isMatch) {
+                hashedCount += chunks.size();
+                advance();
+            } else {
+                fail(WriteResult.DIGEST_MISMATCH);
+            }
+        });
+    }
+
+    private void writeChunks(List<Chunk> chunks) {
+        isWriting = true;
+        context.tasks().submitTimedWrite(context.executors().upload(), () -> writeToFile(chunks), result -> {
+            isWriting = false;
+            if (isEnded) {
+                deleteFile();
+            } else if (result != WriteResult.OK) {
+                fail(result);
+            } else {
+                chunks.forEach(chunk -> recordAllocation(RecordFormat.countDiskBytes(chunk.bytes().length)));
+                writtenCount += chunks.size();
+                advance();
+            }
+        });
+    }
+
+    private void writeToFile(List<Chunk> chunks) throws IOException {
+        if (file == null) {
+            file = context.disk().openOrCreateFile(fileName);
+        }
+        for (Chunk chunk : chunks) {
+            RecordFormat.Content content = new RecordFormat.Content(chunk.bytes(), writeTimeMillis);
+            byte[] header = context.format().encodeChunkHeader(digest, chunk.index(), content);
+            file.write(RecordFormat.getChunkPosition(chunk.index()), header, chunk.bytes());
+        }
+        if (containsLastChunk(chunks)) {
+            file.sync();
+            file.close();
+        }
+    }
+
+    private boolean containsLastChunk(List<Chunk> chunks) {
+        return chunks.getLast().index() == chunkCount - 1;
+    }
+
+    private void recordAllocation(long byteCount) {
+        reservedBytes -= byteCount;
+        allocatedBytes += byteCount;
+        context.space().cancelReservation(byteCount);
+        context.space().recordAllocation(byteCount);
+    }
+
+    private void fail(WriteResult result) {
+        if (status == WriteResult.OK) {
+            status = result;
+        }
+        if (!isEnded) {
+            isEnded = true;
+            budget.removeUpload(this);
+            context.space().cancelReservation(reservedBytes);
+            if (!isWriting) {
+                deleteFile();
+            }
+            advance();
+        }
+    }
+
+    private void deleteFile() {
+        DiskFile staged = file;
+        if (staged == null) {
+            return;
+        }
+        DiskTasks.Action deletion = () -> {
+            staged.close();
+            context.disk().deleteFile(fileName);
+        };
+        context.tasks()
+                .submitWrite(
+                        context.executors().upload(),
+                        deletion,
+                        _ -> context.space().recordDeallocation(allocatedBytes));
+    }
+}

@@ -1,0 +1,113 @@
+package io.epochstore.store;
+
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.store.disk.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link SegmentStore} in a local directory, with the lock on it and the threads that serve it. */
+public final class LocalStore implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalStore.class);
+
+    /** The queue depth that reads which miss the page cache can reach. */
+    private static final int READ_THREAD_COUNT = 16;
+
+    private static final int UPLOAD_THREAD_COUNT = 4;
+    private static final int BACKGROUND_THREAD_COUNT = 4;
+    private static final long IDLE_THREAD_SECONDS = 3;
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+    private final LocalDisk disk;
+    private final EventLoop loop;
+    private final List<ThreadPoolExecutor> pools = new ArrayList<>();
+    private final SegmentStore store;
+    private boolean isClosed;
+
+    private LocalStore(LocalDisk disk, EventLoop loop, StoreOptions options) throws IOException {
+        this.disk = disk;
+        this.loop = loop;
+        StoreExecutors executors = new StoreExecutors(
+                createPool(options.nodeName() + "-commit-", 1),
+                createPool(options.nodeName() + "-read-", READ_THREAD_COUNT),
+                createPool(options.nodeName() + "-upload-", UPLOAD_THREAD_COUNT),
+                createPool(options.nodeName() + "-background-", BACKGROUND_THREAD_COUNT));
+        store = SegmentStore.open(disk, loop, executors, options, new SecureRandom());
+    }
+
+    /** Locks and recovers {@code directory}, or formats it if it is empty or missing. Call it off the loop. */
+    public static LocalStore open(Path directory, EventLoop loop, StoreOptions options) throws IOException {
+        LocalDisk disk = LocalDisk.open(directory);
+        try {
+            return new LocalStore(disk, loop, options);
+        } catch (IOException | RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    /** Returns the store, which only the loop may use. */
+    public SegmentStore getStore() {
+        return store;
+    }
+
+    /** Closes the store, stops its threads and unlocks the directory. Call it off the loop, while the loop runs. */
+    @Override
+    public synchronized void close() throws IOException {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        try {
+            closeStore();
+            pools.forEach(ThreadPoolExecutor::shutdown);
+            for (ThreadPoolExecutor pool : pools) {
+                if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                    throw new IOException(
+                            "data directory %s stays locked, since a disk call is stalled".formatted(disk));
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while closing data directory " + disk, e);
+        }
+        disk.close();
+    }
+
+    private void closeStore() throws InterruptedException {
+        CountDownLatch closed = new CountDownLatch(1);
+        try {
+            loop.execute(() -> store.close(closed::countDown));
+            if (!closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn("the store in {} did not close within {} s", disk, CLOSE_TIMEOUT_SECONDS);
+            }
+        } catch (RejectedExecutionException e) {
+            LOG.warn("the store in {} is abandoned, since its loop has stopped", disk);
+        }
+    }
+
+    /** The store bounds what it submits. Idle threads end, so that a machine can host many idle nodes. */
+    private ThreadPoolExecutor createPool(String threadNamePrefix, int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_THREAD_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        pools.add(pool);
+        return pool;
+    }
+}

@@ -1,0 +1,188 @@
+package io.epochstore.store;
+
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.index.PartitionLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees the space of removed copies, one job at a time: it deletes the files of large blobs and the segments without a
+ * live record, and passes the other segments to a {@link SegmentCleanup}.
+ */
+final class Reclaimer {
+    private static final int MAX_STEP_COPIES = 2048;
+    private static final int MAX_STEP_FILES = 8;
+    private static final int DELETION_CHARGE_BYTES = 64 << 10;
+
+    /** Releases come in bursts. Waiting for the end of one avoids moving blobs that are about to be released. */
+    private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final double LOW_SPACE_COMPACTION_THRESHOLD = 0.04;
+
+    /** Removed copies whose space is not yet accounted as garbage. */
+    private static final class Removal {
+        final IntFunction<@Nullable Copy> copies;
+        final int length;
+        final Runnable onDone;
+        int nextIndex;
+
+        Removal(IntFunction<@Nullable Copy> copies, int length, Runnable onDone) {
+            this.copies = copies;
+            this.length = length;
+            this.onDone = onDone;
+        }
+    }
+
+    private final StoreContext context;
+    private final CommitQueue commits;
+    private final SegmentHandles handles;
+    private final ReclaimPacer pacer;
+    private final Deque<Removal> removals = new ArrayDeque<>();
+    private long removedBytes;
+    private long lastRemovalNanos;
+    private long lastReviewNanos;
+    private boolean isRunning;
+
+    Reclaimer(StoreContext context, CommitQueue commits, SegmentHandles handles, ReclaimPacer pacer) {
+        this.context = context;
+        this.commits = commits;
+        this.handles = handles;
+        this.pacer = pacer;
+        lastRemovalNanos = context.loop().readNanos();
+        lastReviewNanos = lastRemovalNanos;
+    }
+
+    void addReleasedLog(PartitionLog log) {
+        addRemoval(new Removal(log::findCopyAt, log.getLength(), log::free), log.getByteCount());
+    }
+
+    void addRemovedCopies(List<Copy> copies) {
+        long byteCount = copies.stream().mapToLong(Copy::size).sum();
+        addRemoval(new Removal(copies::get, copies.size(), () -> {}), byteCount);
+    }
+
+    long computeReclaimableBytes() {
+        long byteCount = removedBytes;
+        for (Segment segment : context.segments().listSegments()) {
+            byteCount += segment.getGarbageBytes();
+        }
+        return byteCount;
+    }
+
+    /** Starts the next job, if there is one and none is running. Called periodically. */
+    void poll() {
+        long nowNanos = context.loop().readNanos();
+        if (nowNanos - lastReviewNanos >= REVIEW_INTERVAL_NANOS) {
+            // Finds the segments whose compaction failed, or that a lower threshold now includes.
+            lastReviewNanos = nowNanos;
+            context.segments().listSegments().stream()
+                    .filter(this::needsCompaction)
+                    .forEach(context.segments()::markDirty);
+        }
+        Segment active = commits.findActiveSegment();
+        if (active != null && active.getGarbageBytes() > 0 && isQuiet() && needsSealing(active)) {
+            commits.sealActiveSegment();
+        }
+        if (!isRunning && (!removals.isEmpty() || context.segments().peekDirtySegment() != null)) {
+            isRunning = true;
+            pacer.scheduleStep(0, this::runJob);
+        }
+    }
+
+    private void addRemoval(Removal removal, long byteCount) {
+        removals.add(removal);
+        removedBytes += byteCount;
+        lastRemovalNanos = context.loop().readNanos();
+    }
+
+    private void runJob() {
+        Segment segment = context.segments().peekDirtySegment();
+        if (!removals.isEmpty()) {
+            processRemovals();
+        } else if (segment == null || (segment.liveBytes > 0 && !isQuiet())) {
+            isRunning = false;
+        } else {
+            context.segments().markClean(segment);
+            if (!segment.isSealed) {
+                // Sealing marks it dirty again.
+                pacer.scheduleStep(0, this::runJob);
+            } else if (segment.liveBytes == 0) {
+                deleteSegment(segment);
+            } else {
+                new SegmentCleanup(context, commits, pacer, segment, getCompactionThreshold(), this::runJob).start();
+            }
+        }
+    }
+
+    private void processRemovals() {
+        List<Copy> files = new ArrayList<>();
+        int copyCount = 0;
+        while (!removals.isEmpty() && copyCount++ < MAX_STEP_COPIES && files.size() < MAX_STEP_FILES) {
+            Removal removal = removals.getFirst();
+            if (removal.nextIndex == removal.length) {
+                removals.removeFirst().onDone.run();
+                continue;
+            }
+            Copy copy = removal.copies.apply(removal.nextIndex++);
+            if (copy != null && copy.hasOwnFile()) {
+                files.add(copy);
+            } else if (copy != null) {
+                removedBytes -= copy.size();
+                context.segments().recordGarbage(copy);
+            }
+        }
+        deleteFiles(files.stream().map(Copy::getFileName).toList(), () -> {
+            for (Copy copy : files) {
+                removedBytes -= copy.size();
+                context.space().recordDeallocation(copy.getDiskBytes());
+            }
+        });
+    }
+
+    private void deleteSegment(Segment segment) {
+        deleteFiles(List.of(FileNames.formatSummary(segment.id), FileNames.formatSegment(segment.id)), () -> {
+            context.segments().removeSegment(segment);
+            handles.evictSegment(segment.id);
+            context.space().recordDeallocation(segment.getAllocatedBytes());
+        });
+    }
+
+    /** The deletions need not be durable: recovery finds the same garbage again. */
+    private void deleteFiles(List<String> names, Runnable onDeleted) {
+        DiskTasks.Action deletion = () -> {
+            for (String name : names) {
+                context.disk().deleteFile(name);
+            }
+        };
+        context.tasks().submitWrite(context.executors().background(), deletion, _ -> {
+            onDeleted.run();
+            pacer.scheduleStep((long) names.size() * DELETION_CHARGE_BYTES, this::runJob);
+        });
+    }
+
+    private boolean isQuiet() {
+        return context.space().isLow() || context.loop().readNanos() - lastRemovalNanos >= QUIET_NANOS;
+    }
+
+    private boolean needsSealing(Segment active) {
+        return active.getGarbageBytes() >= LOW_SPACE_COMPACTION_THRESHOLD * active.getAllocatedBytes();
+    }
+
+    private boolean needsCompaction(Segment segment) {
+        return segment.getGarbageBytes() > getCompactionThreshold() * segment.getAllocatedBytes();
+    }
+
+    private double getCompactionThreshold() {
+        double threshold = context.options().reclaimPolicy().compactionThreshold();
+        return threshold <= 1 && context.space().isLow()
+                ? Math.min(threshold, LOW_SPACE_COMPACTION_THRESHOLD)
+                : threshold;
+    }
+}

@@ -1,0 +1,26 @@
+package io.epochstore.store;
+
+/** The space accounting of one segment file. */
+final class Segment {
+    final int id;
+    long sizeBytes;
+    long holeBytes;
+
+    /** The bytes of the records that are listed, or whose removal the reclaimer has not yet seen to be durable. */
+    long liveBytes;
+
+    /** Whether appends to it and the write of its summary have ended. */
+    boolean isSealed;
+
+    Segment(int id) {
+        this.id = id;
+    }
+
+    long getAllocatedBytes() {
+        return sizeBytes - holeBytes;
+    }
+
+    long getGarbageBytes() {
+        return Math.max(0, getAllocatedBytes() - liveBytes);
+    }
+}

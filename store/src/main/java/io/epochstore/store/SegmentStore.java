@@ -1,0 +1,322 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.disk.Disk;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.format.Identity;
+import io.epochstore.store.format.MirroredFile;
+import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.BlobIndex;
+import io.epochstore.store.index.PartitionLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The {@link BlobStore} of docs/storage.md: append-only segments, a file per large blob, and an index in memory. */
+public final class SegmentStore implements BlobStore {
+    private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final UUID storeId;
+    private final StoreContext context;
+    private final BlobIndex index;
+    private final BackgroundSaver checkpointSaver;
+    private final BackgroundSaver metadataSaver;
+    private final CommitQueue commits;
+    private final SegmentHandles handles;
+    private final BlobReader reader;
+    private final Reclaimer reclaimer;
+    private final Scrubber scrubber;
+    private final UploadBudget uploadBudget;
+    private final byte[] recoveredMetadata;
+    private byte[] metadata;
+    private long metadataVersion;
+    private long uploadCount;
+    private boolean isActive;
+    private boolean isMeasuringSpace;
+
+    private SegmentStore(
+            Disk disk, EventLoop loop, StoreExecutors executors, StoreOptions options, RandomGenerator random)
+            throws IOException {
+        List<String> fileNames = disk.listFiles();
+        disk.syncDirectory();
+        UUID newStoreId = new UUID(random.nextLong(), random.nextLong());
+        Identity identity = new Identity(options.clusterId(), options.nodeName(), newStoreId, random.nextLong())
+                .loadOrFormat(disk, fileNames);
+        storeId = identity.storeId();
+
+        MirroredFile metadataFile = new MirroredFile(disk, FileNames.METADATA);
+        recoveredMetadata = Objects.requireNonNullElse(metadataFile.load(), new byte[0]);
+        metadata = recoveredMetadata;
+        MirroredFile checkpointFile = new MirroredFile(disk, FileNames.CHECKPOINT);
+        byte[] checkpointBytes = checkpointFile.load();
+        Checkpoint checkpoint = checkpointBytes == null ? null : Checkpoint.CODEC.decode(checkpointBytes);
+        Recovery.Result recovered = new Recovery(disk, options, identity, checkpoint).recoverFiles(fileNames);
+
+        index = recovered.index();
+        SpaceAccount space = recovered.space();
+        DiskTasks tasks = new DiskTasks(loop, () -> space.setFileSystemFreeBytes(0));
+        RecordFormat format = new RecordFormat(identity.secret());
+        context = new StoreContext(disk, loop, executors, options, format, index, recovered.segments(), space, tasks);
+        scrubber = new Scrubber(context, checkpoint == null ? 0 : checkpoint.scrubPartition());
+        // The checkpoint starts as unsaved: one mirror may be old, and nothing may depend on the other alone.
+        checkpointSaver = new BackgroundSaver(context, checkpointFile, -1, index::getVersion, this::captureCheckpoint);
+        metadataSaver = new BackgroundSaver(context, metadataFile, 0, () -> metadataVersion, this::captureMetadata);
+        commits = new CommitQueue(context, checkpointSaver, this::reclaimCopy);
+        checkpointSaver.setListener(commits::handleCheckpointResult);
+        handles = new SegmentHandles(context);
+        reader = new BlobReader(context, handles);
+        reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
+        reclaimer.addRemovedCopies(recovered.unlistedFiles());
+        uploadBudget = new UploadBudget(2 * options.maxQueuedBytes());
+    }
+
+    /**
+     * Recovers the store in {@code disk}, or formats it if it is empty. Blocks the caller, and draws from the loop's
+     * random source; a node's process uses {@link LocalStore#open} instead.
+     */
+    public static SegmentStore open(Disk disk, EventLoop loop, StoreExecutors executors, StoreOptions options)
+            throws IOException {
+        return open(disk, loop, executors, options, loop.getRandom());
+    }
+
+    static SegmentStore open(
+            Disk disk, EventLoop loop, StoreExecutors executors, StoreOptions options, RandomGenerator random)
+            throws IOException {
+        SegmentStore store = new SegmentStore(disk, loop, executors, options, random);
+        loop.execute(store::scheduleMaintenance);
+        return store;
+    }
+
+    /**
+     * Completes the accepted writes, saves the cursors and the metadata, closes all files, and runs {@code callback}.
+     * Later writes, and reads that need the disk, are refused as overloaded. A store that is never closed loses nothing.
+     */
+    public void close(Runnable callback) {
+        DiskTasks tasks = context.tasks();
+        tasks.drain(() -> commits.awaitWrites(() -> {
+            uploadBudget.abortUploads();
+            commits.sealActiveSegment();
+            handles.evictAll();
+            checkpointSaver.requestSave();
+            metadataSaver.requestSave();
+            tasks.drain(callback);
+        }));
+    }
+
+    /** Returns the memory of the index and the digest logs. */
+    public long getIndexBytes() {
+        return index.getMemoryBytes();
+    }
+
+    @Override
+    public UUID getStoreId() {
+        return storeId;
+    }
+
+    @Override
+    public void activate(long incarnation, int partitionBits) {
+        index.activate(incarnation, partitionBits, commits.getNextSequence());
+        isActive = true;
+        saveCheckpoint();
+    }
+
+    @Override
+    public long getLastIncarnation() {
+        return index.getLastIncarnation();
+    }
+
+    @Override
+    public CopyState getCopyState(Digest digest) {
+        CopyState state = index.getCopyState(digest);
+        return state == CopyState.ABSENT && commits.isPending(digest) ? CopyState.PENDING : state;
+    }
+
+    @Override
+    public long getBlobSize(Digest digest) {
+        Copy copy = index.findCopy(digest);
+        return copy == null ? -1 : copy.size();
+    }
+
+    @Override
+    public void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+        reader.readBlob(digest, offset, maxLength, callback);
+    }
+
+    @Override
+    public void appendBlob(Digest digest, byte[] content, Consumer<WriteResult> callback) {
+        checkWrite(content.length, Limits.CHUNK_BYTES);
+        Write.Append append = new Write.Append(
+                new RecordFormat.Content(content, context.loop().readWallClockMillis()));
+        commits.submitWrite(new Write(digest, content.length, append), callback);
+    }
+
+    @Override
+    public Upload beginUpload(Digest digest, long size) {
+        checkWrite(size, Limits.MAX_BLOB_BYTES);
+        LargeUpload upload = new LargeUpload(context, commits, uploadBudget, uploadCount++, digest, size);
+        upload.start();
+        return upload;
+    }
+
+    @Override
+    public void awaitWrites(Consumer<WriteResult> callback) {
+        commits.awaitWrites(() -> callback.accept(WriteResult.OK));
+    }
+
+    @Override
+    public LogPage readLog(int partition, LogPosition cursor, int maxCount) {
+        return index.readLog(partition, cursor, maxCount);
+    }
+
+    @Override
+    public LogPosition getLogEnd(int partition) {
+        return index.getLogEnd(partition);
+    }
+
+    @Override
+    public LogPosition getCursor(int partition, int sourceId) {
+        return index.getCursor(partition, sourceId);
+    }
+
+    @Override
+    public void setCursor(int partition, int sourceId, LogPosition position) {
+        index.setCursor(partition, sourceId, position);
+    }
+
+    @Override
+    public void retainCursors(int partition, IntPredicate isRetained) {
+        index.retainCursors(partition, isRetained);
+    }
+
+    @Override
+    public void releasePartition(int partition) {
+        PartitionLog log = index.releasePartition(partition);
+        if (log != null) {
+            reclaimer.addReleasedLog(log);
+            saveCheckpoint();
+        }
+    }
+
+    @Override
+    public List<PartitionUsage> listPartitionUsage() {
+        return index.listPartitionUsage();
+    }
+
+    @Override
+    public List<LogPage.Entry> listDamagedCopies(int maxCount) {
+        return index.listDamagedCopies(maxCount).stream()
+                .map(copy -> new LogPage.Entry(copy.digest(), copy.size()))
+                .toList();
+    }
+
+    @Override
+    public void discardDamagedCopy(Digest digest) {
+        if (index.getCopyState(digest) == CopyState.DAMAGED) {
+            reclaimCopy(index.discardCopy(digest));
+            saveCheckpoint();
+        }
+    }
+
+    @Override
+    public void setScrubRate(long bytesPerSecond) {
+        scrubber.setRate(bytesPerSecond);
+    }
+
+    @Override
+    public byte[] getRecoveredMetadata() {
+        return recoveredMetadata;
+    }
+
+    @Override
+    public void saveMetadata(byte[] metadata) {
+        this.metadata = metadata;
+        if (++metadataVersion == 1 && !context.tasks().isClosing()) {
+            // Later values wait for the next maintenance, which bounds the rate of writes.
+            metadataSaver.requestSave();
+        }
+    }
+
+    @Override
+    public StoreStatus getStatus() {
+        BlobIndex.Totals totals = index.computeTotals();
+        return new StoreStatus(
+                totals.blobCount(),
+                totals.byteCount(),
+                context.space().getFreeBytes(),
+                reclaimer.computeReclaimableBytes(),
+                totals.damagedCount(),
+                context.tasks().hasFailed(),
+                context.tasks().getStallNanos());
+    }
+
+    private void checkWrite(long size, long maxSize) {
+        if (!isActive) {
+            throw new IllegalStateException("the store is not activated");
+        }
+        if (size < 0 || size > maxSize) {
+            throw new IllegalArgumentException("size=%d is not between 0 and %d".formatted(size, maxSize));
+        }
+    }
+
+    private void reclaimCopy(Copy copy) {
+        reclaimer.addRemovedCopies(List.of(copy));
+    }
+
+    private void saveCheckpoint() {
+        if (!context.tasks().isClosing()) {
+            checkpointSaver.requestSave();
+        }
+    }
+
+    private Supplier<byte[]> captureCheckpoint() {
+        Checkpoint checkpoint = index.createCheckpoint(scrubber.getPartition());
+        return () -> Checkpoint.CODEC.encode(checkpoint);
+    }
+
+    private Supplier<byte[]> captureMetadata() {
+        byte[] bytes = metadata;
+        return () -> bytes;
+    }
+
+    private void scheduleMaintenance() {
+        context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, () -> {
+            if (!context.tasks().isClosing()) {
+                checkpointSaver.requestSave();
+                metadataSaver.requestSave();
+                measureFreeSpace();
+                reclaimer.poll();
+                scheduleMaintenance();
+            }
+        });
+    }
+
+    /** Other programs, and other nodes, may share the file system. */
+    private void measureFreeSpace() {
+        if (isMeasuringSpace) {
+            return;
+        }
+        isMeasuringSpace = true;
+        context.tasks()
+                .submit(
+                        context.executors().background(),
+                        context.disk()::getFreeBytes,
+                        freeBytes -> {
+                            isMeasuringSpace = false;
+                            context.space().setFileSystemFreeBytes(freeBytes);
+                        },
+                        context.tasks()::recordWriteFailure);
+    }
+}

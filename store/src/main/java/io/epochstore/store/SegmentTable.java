@@ -1,0 +1,69 @@
+package io.epochstore.store;
+
+import io.epochstore.store.format.Copy;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All segments, and the queue of those with garbage that the reclaimer has not examined. */
+final class SegmentTable {
+    private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
+    private final LinkedHashSet<Segment> dirtySegments = new LinkedHashSet<>();
+    private int lastId;
+
+    Segment createSegment() {
+        return addSegment(lastId + 1);
+    }
+
+    /** IDs must be added in ascending order. */
+    Segment addSegment(int id) {
+        lastId = id;
+        Segment segment = new Segment(id);
+        segments.put(id, segment);
+        return segment;
+    }
+
+    boolean hasSegment(int id) {
+        return segments.containsKey(id);
+    }
+
+    Segment getSegment(int id) {
+        return Objects.requireNonNull(segments.get(id));
+    }
+
+    Collection<Segment> listSegments() {
+        return segments.values();
+    }
+
+    void removeSegment(Segment segment) {
+        segments.remove(segment.id);
+        dirtySegments.remove(segment);
+    }
+
+    void recordGarbage(Copy copy) {
+        Segment segment = getSegment(copy.segmentId());
+        segment.liveBytes -= copy.getDiskBytes();
+        markDirty(segment);
+    }
+
+    /** A segment without live bytes goes first, since deleting it costs least. */
+    void markDirty(Segment segment) {
+        if (segment.liveBytes == 0) {
+            dirtySegments.addFirst(segment);
+        } else {
+            dirtySegments.add(segment);
+        }
+    }
+
+    @Nullable
+    Segment peekDirtySegment() {
+        return dirtySegments.isEmpty() ? null : dirtySegments.getFirst();
+    }
+
+    void markClean(Segment segment) {
+        dirtySegments.remove(segment);
+    }
+}

@@ -1,0 +1,161 @@
+package io.epochstore.store.disk;
+
+import io.epochstore.core.disk.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+
+/** A file that uses the system calls which Java lacks: non-blocking reads, hole punching and cache advice. */
+final class LinuxFile implements DiskFile {
+    private static final int O_RDWR_CLOEXEC = 0x2 | 0x80000;
+    private static final int RWF_NOWAIT = 0x8;
+    private static final int FADV_RANDOM = 1;
+    private static final int FADV_DONTNEED = 4;
+    private static final int FALLOC_PUNCH_HOLE_KEEP_SIZE = 0x2 | 0x1;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+    private static final int AT_EMPTY_PATH = 0x1000;
+    private static final int STATX_SIZE = 0x200;
+    private static final int STATX_SIZE_OFFSET = 40;
+
+    /** Holds the largest record, so that a read which misses the cache is one request to the device. */
+    private static final int MAX_BUFFER_BYTES = (1 << 20) + 4096;
+
+    private static final int WRITE_UNIT_BYTES = 512 << 10;
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    /** One thread's native memory. */
+    private static final class Scratch {
+        /** Holds a {@code struct iovec} or a {@code struct statx}. */
+        final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
+
+        private MemorySegment buffer = Arena.ofAuto().allocate(4096);
+
+        MemorySegment getBuffer(int length) {
+            if (buffer.byteSize() < length) {
+                buffer = Arena.ofAuto().allocate(Math.min(MAX_BUFFER_BYTES, 4L * length));
+            }
+            return buffer;
+        }
+    }
+
+    private final Path path;
+    private volatile int descriptor;
+
+    LinuxFile(Path path) throws IOException {
+        this.path = path;
+        try (Arena arena = Arena.ofConfined()) {
+            descriptor =
+                    callChecked(LibC.OPEN, arena.allocateFrom(path.toString()).address(), O_RDWR_CLOEXEC, 0, 0);
+        }
+        // Every read asks for exactly what it needs, so readahead would only load other blobs.
+        LibC.POSIX_FADVISE.call(descriptor, 0, 0, FADV_RANDOM, 0);
+    }
+
+    @Override
+    public long getSize() throws IOException {
+        Scratch scratch = SCRATCH.get();
+        MemorySegment emptyPath = scratch.getBuffer(1);
+        emptyPath.set(ValueLayout.JAVA_BYTE, 0, (byte) 0);
+        LibC.STATX.checkResult(
+                LibC.STATX.call(
+                        descriptor, emptyPath.address(), AT_EMPTY_PATH, STATX_SIZE, scratch.structure.address()),
+                path);
+        return scratch.structure.get(ValueLayout.JAVA_LONG, STATX_SIZE_OFFSET);
+    }
+
+    @Override
+    public void read(long position, byte[]... parts) throws IOException {
+        PartCursor cursor = new PartCursor(parts);
+        for (long next = position; cursor.getRemainingBytes() > 0; ) {
+            int length = (int) Math.min(MAX_BUFFER_BYTES, cursor.getRemainingBytes());
+            MemorySegment buffer = SCRATCH.get().getBuffer(length);
+            int readCount = callChecked(LibC.PREAD, descriptor, buffer.address(), length, next);
+            if (readCount == 0) {
+                throw new EOFException("%s ends before position=%d".formatted(path, next));
+            }
+            cursor.copyFromBuffer(buffer, readCount);
+            next += readCount;
+        }
+    }
+
+    @Override
+    public boolean tryReadCached(long position, byte[]... parts) {
+        PartCursor cursor = new PartCursor(parts);
+        if (cursor.getRemainingBytes() > MAX_BUFFER_BYTES) {
+            return false;
+        }
+        int length = (int) cursor.getRemainingBytes();
+        Scratch scratch = SCRATCH.get();
+        MemorySegment buffer = scratch.getBuffer(length);
+        scratch.structure.set(ValueLayout.JAVA_LONG, 0, buffer.address());
+        scratch.structure.set(ValueLayout.JAVA_LONG, Long.BYTES, length);
+        if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, RWF_NOWAIT) != length) {
+            return false;
+        }
+        cursor.copyFromBuffer(buffer, length);
+        return true;
+    }
+
+    @Override
+    public void write(long position, byte[]... parts) throws IOException {
+        PartCursor cursor = new PartCursor(parts);
+        boolean isLarge = cursor.getRemainingBytes() > WRITE_UNIT_BYTES;
+        for (long next = position; cursor.getRemainingBytes() > 0; ) {
+            int unitRemainder = WRITE_UNIT_BYTES - (isLarge ? (int) (next % WRITE_UNIT_BYTES) : 0);
+            int length = (int) Math.min(unitRemainder, cursor.getRemainingBytes());
+            MemorySegment buffer = SCRATCH.get().getBuffer(length);
+            cursor.copyToBuffer(buffer, length);
+            for (int offset = 0; offset < length; ) {
+                offset +=
+                        callChecked(LibC.PWRITE, descriptor, buffer.address() + offset, length - offset, next + offset);
+            }
+            next += length;
+            if (isLarge && length == unitRemainder) {
+                // The device writes this unit while the next is copied, and the final sync has little left to do.
+                callChecked(
+                        LibC.SYNC_FILE_RANGE,
+                        descriptor,
+                        next - WRITE_UNIT_BYTES,
+                        WRITE_UNIT_BYTES,
+                        SYNC_FILE_RANGE_WRITE);
+            }
+        }
+    }
+
+    @Override
+    public void sync() throws IOException {
+        callChecked(LibC.FDATASYNC, descriptor, 0, 0, 0);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+        callChecked(LibC.FTRUNCATE, descriptor, size, 0, 0);
+    }
+
+    @Override
+    public boolean punchHole(long position, long length) throws IOException {
+        int result = LibC.FALLOCATE.call(descriptor, FALLOC_PUNCH_HOLE_KEEP_SIZE, position, length, 0);
+        return result != -LibC.EOPNOTSUPP && LibC.FALLOCATE.checkResult(result, path) == 0;
+    }
+
+    @Override
+    public void evictCache() {
+        LibC.POSIX_FADVISE.call(descriptor, 0, 0, FADV_DONTNEED, 0);
+    }
+
+    @Override
+    public void close() throws IOException {
+        int closing = descriptor;
+        if (closing >= 0) {
+            descriptor = -1;
+            callChecked(LibC.CLOSE, closing, 0, 0, 0);
+        }
+    }
+
+    private int callChecked(LibC function, long first, long second, long third, long fourth) throws IOException {
+        return function.checkResult(function.call(first, second, third, fourth, 0), path);
+    }
+}

@@ -1,0 +1,310 @@
+package io.epochstore.store.index;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.store.CopyState;
+import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.Copy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable copies, digest logs and cursors of all partitions, in memory.
+ *
+ * <p>Every change that only a {@link Checkpoint} can make durable raises the version.
+ */
+public final class BlobIndex {
+    private final PagePool pool;
+    private final long hashKey;
+    private final NavigableMap<Long, Long> incarnations;
+    /** The same objects as in {@link #partitionsById}, for iteration. */
+    private final NavigableMap<Integer, Partition> partitions = new TreeMap<>();
+
+    private @Nullable Partition[] partitionsById;
+    private int partitionBits;
+    private long sequenceLimit;
+    private long version;
+    private long activationVersion;
+    private long removalVersion;
+
+    BlobIndex(PagePool pool, long hashKey, Checkpoint checkpoint) {
+        this.pool = pool;
+        this.hashKey = hashKey;
+        incarnations = new TreeMap<>(checkpoint.incarnations());
+        partitionBits = checkpoint.partitionBits();
+        partitionsById = new Partition[1 << partitionBits];
+        sequenceLimit = checkpoint.sequenceLimit();
+    }
+
+    /** Gives {@code incarnation} to the log positions from {@code nextSequence} onward. */
+    public void activate(long incarnation, int newPartitionBits, long nextSequence) {
+        if (partitionBits == 0) {
+            splitPartitions(newPartitionBits);
+        } else if (partitionBits != newPartitionBits) {
+            throw new IllegalArgumentException(
+                    "partitionBits=%d differs from the stored %d".formatted(newPartitionBits, partitionBits));
+        }
+        // Without a checkpoint, removed entries may have reappeared. New positions make every peer pull them again.
+        incarnations.put(incarnations.isEmpty() ? 0 : nextSequence, incarnation);
+        activationVersion = ++version;
+    }
+
+    public long getLastIncarnation() {
+        Map.Entry<Long, Long> last = incarnations.lowerEntry(sequenceLimit);
+        return last == null || sequenceLimit == 1 ? 0 : last.getValue();
+    }
+
+    /** Returns a sequence that is above every listed one, and belongs to the latest incarnation. */
+    public long findUnusedSequence() {
+        return incarnations.isEmpty() ? sequenceLimit : Math.max(sequenceLimit, incarnations.lastKey());
+    }
+
+    public @Nullable Copy findCopy(Digest digest) {
+        PartitionLog log = findLog(digest);
+        int index = log == null ? -1 : log.findIndex(digest);
+        return log == null || index < 0 ? null : log.getCopy(index, digest);
+    }
+
+    public CopyState getCopyState(Digest digest) {
+        PartitionLog log = findLog(digest);
+        int index = log == null ? -1 : log.findIndex(digest);
+        if (log == null || index < 0) {
+            return CopyState.ABSENT;
+        }
+        return log.isDamaged(index) ? CopyState.DAMAGED : CopyState.DURABLE;
+    }
+
+    /** Returns whether {@code copy} is listed, at that location. */
+    public boolean isListed(Copy copy) {
+        return copy.equals(findCopy(copy.digest()));
+    }
+
+    public boolean isDamaged(Copy copy) {
+        PartitionLog log = findLog(copy.digest());
+        return log != null && log.getDamagedCount() > 0 && getCopyState(copy.digest()) == CopyState.DAMAGED;
+    }
+
+    public boolean isPartitionFull(Digest digest) {
+        PartitionLog log = findLog(digest);
+        return log != null && log.isFull();
+    }
+
+    /** Lists a durable copy whose sequence is the highest so far, and returns the damaged one that it replaces. */
+    public @Nullable Copy addCopy(Copy copy) {
+        sequenceLimit = Math.max(sequenceLimit, copy.sequence() + 1);
+        Copy replaced = getOrCreatePartition(getPartitionId(copy.digest())).addCopy(copy);
+        if (replaced != null) {
+            removalVersion = ++version;
+        }
+        return replaced;
+    }
+
+    /** Replaces the location of a copy that {@link #isListed}. */
+    public void relocateCopy(Copy relocated) {
+        PartitionLog log = getOrCreatePartition(getPartitionId(relocated.digest())).log;
+        log.relocate(log.findIndex(relocated.digest()), relocated);
+    }
+
+    /** Marks a copy that {@link #isListed}. */
+    public void markDamaged(Copy copy) {
+        PartitionLog log = getOrCreatePartition(getPartitionId(copy.digest())).log;
+        log.setDamaged(log.findIndex(copy.digest()), true);
+        version++;
+    }
+
+    /** Removes a listed copy, and the cursors that may have passed it. */
+    public Copy discardCopy(Digest digest) {
+        Partition partition = getOrCreatePartition(getPartitionId(digest));
+        partition.cursors.clear();
+        removalVersion = ++version;
+        return partition.removeCopy(partition.log.findIndex(digest));
+    }
+
+    /** Empties a partition, and returns its former log, which the caller must free. */
+    public @Nullable PartitionLog releasePartition(int partitionId) {
+        Partition released = findPartition(partitionId);
+        if (released == null) {
+            return null;
+        }
+        removalVersion = ++version;
+        putPartition(new Partition(partitionId, createLog(0), sequenceLimit, version));
+        return released.log;
+    }
+
+    public LogPage readLog(int partitionId, LogPosition cursor, int maxCount) {
+        Partition partition = findPartition(partitionId);
+        if (partition == null) {
+            return new LogPage(List.of(), LogPosition.START, true);
+        }
+        PartitionLog log = partition.log;
+        int cursorIndex = log.findIndexOfSequence(cursor.sequence());
+        int index = getPosition(log, cursorIndex).equals(cursor) ? cursorIndex + 1 : 0;
+        List<LogPage.Entry> entries = new ArrayList<>();
+        for (; index < log.getLength() && entries.size() < maxCount; index++) {
+            Copy copy = log.findCopyAt(index);
+            if (copy != null) {
+                entries.add(new LogPage.Entry(copy.digest(), copy.size()));
+            }
+        }
+        return new LogPage(entries, getPosition(log, index - 1), index == log.getLength());
+    }
+
+    public LogPosition getLogEnd(int partitionId) {
+        Partition partition = findPartition(partitionId);
+        return partition == null ? LogPosition.START : getPosition(partition.log, partition.log.getLength() - 1);
+    }
+
+    /** Returns the first partition whose ID is at least {@code partitionId}. */
+    public @Nullable Partition findPartitionFrom(int partitionId) {
+        Map.Entry<Integer, Partition> entry = partitions.ceilingEntry(partitionId);
+        return entry == null ? null : entry.getValue();
+    }
+
+    public LogPosition getCursor(int partitionId, int sourceId) {
+        Partition partition = findPartition(partitionId);
+        return partition == null ? LogPosition.START : partition.cursors.getOrDefault(sourceId, LogPosition.START);
+    }
+
+    public void setCursor(int partitionId, int sourceId, LogPosition position) {
+        if (!position.equals(getOrCreatePartition(partitionId).cursors.put(sourceId, position))) {
+            version++;
+        }
+    }
+
+    public void retainCursors(int partitionId, IntPredicate isRetained) {
+        Partition partition = findPartition(partitionId);
+        if (partition != null && partition.cursors.keySet().removeIf(sourceId -> !isRetained.test(sourceId))) {
+            version++;
+        }
+    }
+
+    /** Lists nothing while the number of partitions is unknown. */
+    public List<PartitionUsage> listPartitionUsage() {
+        return partitions.values().stream()
+                .filter(partition ->
+                        partitionBits > 0 && (partition.log.getBlobCount() > 0 || !partition.cursors.isEmpty()))
+                .map(partition ->
+                        new PartitionUsage(partition.id, partition.log.getBlobCount(), partition.log.getByteCount()))
+                .toList();
+    }
+
+    public List<Copy> listDamagedCopies(int maxCount) {
+        List<Copy> copies = new ArrayList<>();
+        partitions
+                .values()
+                .forEach(partition -> copies.addAll(partition.log.listDamagedCopies(maxCount - copies.size())));
+        return copies;
+    }
+
+    /** Sums over all partitions. */
+    public record Totals(long blobCount, long byteCount, long damagedCount) {}
+
+    public Totals computeTotals() {
+        long blobCount = 0;
+        long byteCount = 0;
+        long damagedCount = 0;
+        for (Partition partition : partitions.values()) {
+            blobCount += partition.log.getBlobCount();
+            byteCount += partition.log.getByteCount();
+            damagedCount += partition.log.getDamagedCount();
+        }
+        return new Totals(blobCount, byteCount, damagedCount);
+    }
+
+    public long getMemoryBytes() {
+        return pool.getAllocatedBytes();
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns the version that must be durable before the space of any unlisted copy is reclaimed. */
+    public long getRemovalVersion() {
+        return removalVersion;
+    }
+
+    /** Returns the version that must be durable before {@code digest} is written: the last activation and release. */
+    public long getWriteBarrierVersion(Digest digest) {
+        Partition partition = findPartition(getPartitionId(digest));
+        return Math.max(activationVersion, partition == null ? 0 : partition.releaseVersion);
+    }
+
+    public Checkpoint createCheckpoint(int scrubPartition) {
+        List<Checkpoint.Partition> states = partitions.values().stream()
+                .map(partition -> partition.createCheckpoint(sequenceLimit))
+                .toList();
+        return new Checkpoint(partitionBits, sequenceLimit, new TreeMap<>(incarnations), scrubPartition, states);
+    }
+
+    int getPartitionId(Digest digest) {
+        return partitionBits == 0 ? 0 : digest.getPartition(partitionBits);
+    }
+
+    PartitionLog createLog(int expectedCount) {
+        return new PartitionLog(pool, hashKey, expectedCount);
+    }
+
+    void putPartition(Partition partition) {
+        partitions.put(partition.id, partition);
+        partitionsById[partition.id] = partition;
+    }
+
+    void raiseSequenceLimit(long limit) {
+        sequenceLimit = Math.max(sequenceLimit, limit);
+    }
+
+    /** Distributes the blobs that were recovered without a checkpoint, and so into one partition. */
+    private void splitPartitions(int newPartitionBits) {
+        Partition whole = partitions.remove(0);
+        partitionBits = newPartitionBits;
+        partitionsById = new Partition[1 << partitionBits];
+        if (whole == null) {
+            return;
+        }
+        for (int index = 0; index < whole.log.getLength(); index++) {
+            Copy copy = whole.log.findCopyAt(index);
+            if (copy != null) {
+                addCopy(copy);
+                if (whole.log.isDamaged(index)) {
+                    markDamaged(copy);
+                }
+            }
+        }
+        whole.log.free();
+    }
+
+    private LogPosition getPosition(PartitionLog log, int index) {
+        if (index < 0) {
+            return LogPosition.START;
+        }
+        long sequence = log.getSequence(index);
+        Map.Entry<Long, Long> incarnation = incarnations.floorEntry(sequence);
+        return new LogPosition(incarnation == null ? 0 : incarnation.getValue(), sequence);
+    }
+
+    private @Nullable PartitionLog findLog(Digest digest) {
+        Partition partition = partitionsById[getPartitionId(digest)];
+        return partition == null ? null : partition.log;
+    }
+
+    private @Nullable Partition findPartition(int partitionId) {
+        return partitionId >= 0 && partitionId < partitionsById.length ? partitionsById[partitionId] : null;
+    }
+
+    private Partition getOrCreatePartition(int partitionId) {
+        Partition partition = partitionsById[partitionId];
+        if (partition == null) {
+            partition = new Partition(partitionId, createLog(0), 0, 0);
+            putPartition(partition);
+        }
+        return partition;
+    }
+}

@@ -1,0 +1,67 @@
+package io.epochstore.store.index;
+
+import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.Copy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a store knows of one partition. A release replaces the whole object. */
+public final class Partition {
+    /** Bounds the checkpoint. After a restart, reads and the scrub find the other damaged copies again. */
+    private static final int MAX_SAVED_DAMAGED_COUNT = 256;
+
+    final int id;
+    final PartitionLog log;
+    final NavigableMap<Integer, LogPosition> cursors = new TreeMap<>();
+    final List<Long> removedSequences = new ArrayList<>();
+    final long releasedBelow;
+
+    /** The index version that the last release made. */
+    final long releaseVersion;
+
+    Partition(int id, PartitionLog log, long releasedBelow, long releaseVersion) {
+        this.id = id;
+        this.log = log;
+        this.releasedBelow = releasedBelow;
+        this.releaseVersion = releaseVersion;
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public PartitionLog getLog() {
+        return log;
+    }
+
+    /** Lists {@code copy}, and returns the copy of the same blob that it replaces. */
+    @Nullable
+    Copy addCopy(Copy copy) {
+        int index = log.findIndex(copy.digest());
+        Copy replaced = index < 0 ? null : removeCopy(index);
+        log.append(copy);
+        return replaced;
+    }
+
+    Copy removeCopy(int index) {
+        Copy copy = log.remove(index);
+        removedSequences.add(copy.sequence());
+        return copy;
+    }
+
+    Checkpoint.Partition createCheckpoint(long sequenceLimit) {
+        return new Checkpoint.Partition(
+                id,
+                releasedBelow,
+                log.computeSequenceHash(sequenceLimit),
+                new TreeMap<>(cursors),
+                List.copyOf(removedSequences),
+                log.listDamagedCopies(MAX_SAVED_DAMAGED_COUNT).stream()
+                        .map(Copy::sequence)
+                        .toList());
+    }
+}
