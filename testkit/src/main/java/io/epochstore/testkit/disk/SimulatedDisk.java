@@ -3,8 +3,10 @@ package io.epochstore.testkit.disk;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.disk.DiskFullException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +16,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-
-import java.io.EOFException;
-import java.nio.file.NoSuchFileException;
 
 /**
  * An in-memory {@link Disk} with injectable faults, for one thread.
@@ -33,7 +32,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     /** A creation, deletion or rename, which a power loss keeps or drops independently of the others. */
-    private record DirectoryChange(@Nullable String removedName, @Nullable String addedName, Inode inode) {
+    private record DirectoryChange(
+            @Nullable String removedName, @Nullable String addedName, Inode inode) {
         void applyTo(Map<String, Inode> directory) {
             if (removedName != null) {
                 directory.remove(removedName, inode);
@@ -88,7 +88,8 @@ public final class SimulatedDisk implements Disk {
 
     public Snapshot takeSnapshot() {
         Snapshot snapshot = new Snapshot();
-        files.forEach((name, inode) -> snapshot.contents.put(name, inode.getContent().copy()));
+        files.forEach(
+                (name, inode) -> snapshot.contents.put(name, inode.getContent().copy()));
         return snapshot;
     }
 

@@ -1,0 +1,255 @@
+package io.epochstore.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs random operations and faults on a store, and compares it with a model after every restart.
+ *
+ * <p>Without damage: every acknowledged blob is readable at its original log position, a release is whole or absent, and
+ * a cursor is behind durable blobs only. With damage, blobs may be lost, but no read returns wrong bytes, no cursor
+ * passes a blob that is not listed, and no old position hides a blob from a peer.
+ */
+final class CrashModel {
+    /** What the model knows of one partition. */
+    private static final class PartitionModel {
+        final Map<Digest, TestBlob> acknowledged = new LinkedHashMap<>();
+        /** The writes that were submitted after and before the release of {@link #released}. */
+        final Set<Digest> submittedAfterRelease = new HashSet<>();
+
+        final Set<Digest> submittedBeforeRelease = new HashSet<>();
+        /** The blobs of a release that is not known to be durable. */
+        final Set<Digest> released = new HashSet<>();
+
+        int pendingCount;
+
+        void forgetRelease() {
+            released.clear();
+            submittedBeforeRelease.addAll(submittedAfterRelease);
+            submittedAfterRelease.clear();
+        }
+    }
+
+    /** A position that a peer got, and every digest that it had pulled by then. */
+    private record Pull(int partition, LogPosition position, Set<Digest> digests) {}
+
+    private final StoreFixture fixture;
+    private final RandomGenerator random;
+    private final boolean isDamageAllowed;
+    private final List<PartitionModel> partitions = Stream.generate(PartitionModel::new)
+            .limit(StoreFixture.PARTITION_COUNT)
+            .toList();
+    private final List<TestBlob> blobs = new ArrayList<>();
+    private final List<Pull> pulls = new ArrayList<>();
+    /** The blobs that each cursor has passed, by the cursor's sequence minus one. */
+    private final List<List<Digest>> passedByCursor = new ArrayList<>();
+
+    CrashModel(long seed, boolean isDamageAllowed) {
+        this.isDamageAllowed = isDamageAllowed;
+        ReclaimPolicy policy = List.of(
+                        new ReclaimPolicy(32, 0.3, 1 << 20),
+                        new ReclaimPolicy(0, 0.1, 1 << 20),
+                        new ReclaimPolicy(32, 2, 1 << 20))
+                .get((int) (seed % 3));
+        fixture = new StoreFixture(seed, StoreFixture.TINY.withReclaimPolicy(policy));
+        random = fixture.random;
+    }
+
+    void runSteps(int stepCount) throws IOException {
+        for (int step = 0; step < stepCount; step++) {
+            int choice = random.nextInt(100);
+            if (choice < 45) {
+                writeBlob();
+            } else if (choice < 68) {
+                fixture.scheduler.runFor(Duration.ofNanos(random.nextLong(5_000_000)));
+            } else if (choice < 74) {
+                fixture.scheduler.runFor(Duration.ofMillis(random.nextLong(6_000)));
+            } else if (choice < 82) {
+                readBlob();
+            } else if (choice < 89) {
+                recordPositions(random.nextInt(partitions.size()));
+            } else if (choice < 92) {
+                releasePartition(random.nextInt(partitions.size()));
+            } else if (choice < 97) {
+                injectFault();
+            } else {
+                crash();
+            }
+        }
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        crash();
+        checkSpaceIsReclaimed();
+    }
+
+    private void writeBlob() {
+        if (blobs.isEmpty() || random.nextInt(5) > 0) {
+            int size = random.nextInt(2000) == 0 ? Limits.CHUNK_BYTES + 1 : random.nextInt(600);
+            blobs.add(TestBlob.createRandom(random, size));
+        }
+        TestBlob blob = random.nextBoolean() ? blobs.getLast() : blobs.get(random.nextInt(blobs.size()));
+        PartitionModel partition = partitions.get(blob.getPartition());
+        partition.pendingCount++;
+        (partition.released.isEmpty() ? partition.submittedBeforeRelease : partition.submittedAfterRelease)
+                .add(blob.digest());
+        blob.submitTo(fixture.store, result -> {
+            partition.pendingCount--;
+            if (result == WriteResult.OK) {
+                partition.acknowledged.put(blob.digest(), blob);
+                partition.forgetRelease();
+            }
+        });
+    }
+
+    private void readBlob() {
+        if (blobs.isEmpty()) {
+            return;
+        }
+        TestBlob blob = blobs.get(random.nextInt(blobs.size()));
+        PartitionModel partition = partitions.get(blob.getPartition());
+        boolean wasAcknowledged = partition.acknowledged.containsKey(blob.digest());
+        assertThat(fixture.isReadable(blob) || !wasAcknowledged || isDamageAllowed)
+                .as("digest=%s is readable", blob.digest())
+                .isTrue();
+    }
+
+    private void recordPositions(int partitionId) {
+        List<Digest> listed = fixture.listLog(partitionId, LogPosition.START);
+        pulls.add(new Pull(partitionId, fixture.store.getLogEnd(partitionId), new HashSet<>(listed)));
+        passedByCursor.add(listed);
+        fixture.store.setCursor(partitionId, 1, new LogPosition(1, passedByCursor.size()));
+    }
+
+    private void releasePartition(int partitionId) {
+        PartitionModel partition = partitions.get(partitionId);
+        if (partition.pendingCount == 0) {
+            fixture.store.releasePartition(partitionId);
+            partition.released.addAll(partition.acknowledged.keySet());
+            partition.acknowledged.clear();
+        }
+    }
+
+    private void injectFault() {
+        SimulatedDisk disk = fixture.disk;
+        switch (random.nextInt(isDamageAllowed ? 16 : 8)) {
+            case 0 -> disk.haltAfter(random.nextInt(12));
+            case 1 -> disk.failNextSyncs(random.nextInt(3));
+            case 2 -> disk.setCapacityBytes(disk.getAllocatedBytes() + random.nextInt(500));
+            case 3, 4, 5, 6, 7 -> disk.setCapacityBytes(Long.MAX_VALUE);
+            case 8, 9 -> disk.flipRandomBit(name -> name.startsWith(FileNames.CHECKPOINT));
+            default -> disk.flipRandomBit(name -> !name.startsWith(FileNames.IDENTITY));
+        }
+    }
+
+    private void crash() throws IOException {
+        fixture.disk.haltAfter(random.nextInt(8));
+        fixture.scheduler.runUntil(fixture.disk::isHalted, Duration.ofMillis(random.nextLong(5_000)));
+        fixture.disk.failNextSyncs(0);
+        do {
+            if (random.nextBoolean()) {
+                fixture.disk.losePower();
+            }
+        } while (random.nextInt(3) == 0 && crashDuringRecovery());
+        fixture.disk.killProcess();
+        if (isDamageAllowed && random.nextBoolean()) {
+            damageFile();
+        }
+        fixture.restart();
+        checkRecoveredState();
+        fixture.store.setScrubRate(random.nextBoolean() ? 0 : 1 << 20);
+    }
+
+    private boolean crashDuringRecovery() {
+        fixture.loop.kill();
+        fixture.disk.haltAfter(random.nextInt(16));
+        try {
+            SegmentStore.open(fixture.disk, fixture.loop, StoreExecutors.of(fixture.loop), fixture.options);
+            return false;
+        } catch (IOException e) {
+            assertThat(fixture.disk.isHalted()).as(e.toString()).isTrue();
+            return true;
+        }
+    }
+
+    private void damageFile() throws IOException {
+        List<String> names = fixture.disk.listFiles().stream()
+                .filter(name -> !name.startsWith(FileNames.IDENTITY))
+                .toList();
+        if (names.isEmpty()) {
+            return;
+        }
+        String name = names.get(random.nextInt(names.size()));
+        if (random.nextBoolean()) {
+            fixture.disk.deleteFile(name);
+        } else {
+            fixture.truncateFile(name, random.nextLong(fixture.disk.getFileSize(name) + 1));
+        }
+    }
+
+    private void checkRecoveredState() {
+        for (Pull pull : pulls) {
+            Set<Digest> reachable = new HashSet<>(pull.digests());
+            reachable.addAll(fixture.listLog(pull.partition(), pull.position()));
+            assertThat(reachable.containsAll(fixture.listLog(pull.partition(), LogPosition.START)))
+                    .as("a peer at %s sees every blob", pull.position())
+                    .isTrue();
+        }
+        for (int partitionId = 0; partitionId < partitions.size(); partitionId++) {
+            Set<Digest> listed = new HashSet<>(fixture.listLog(partitionId, LogPosition.START));
+            int cursor = (int) fixture.store.getCursor(partitionId, 1).sequence();
+            assertThat(cursor == 0 || listed.containsAll(passedByCursor.get(cursor - 1)))
+                    .as("the cursor of partition=%d passed only listed blobs", partitionId)
+                    .isTrue();
+            checkPartition(partitions.get(partitionId), listed);
+        }
+    }
+
+    private void checkPartition(PartitionModel partition, Set<Digest> listed) {
+        if (!isDamageAllowed) {
+            assertThat(listed.containsAll(partition.acknowledged.keySet()))
+                    .as("every acknowledged blob is listed")
+                    .isTrue();
+            boolean isReleaseWhole = partition.submittedAfterRelease.containsAll(listed);
+            boolean isReleaseAbsent =
+                    listed.containsAll(partition.released) && partition.submittedBeforeRelease.containsAll(listed);
+            assertThat(partition.released.isEmpty() || isReleaseWhole || isReleaseAbsent)
+                    .as("a release is whole, or absent with every later write")
+                    .isTrue();
+        }
+        // What recovery lists counts as durable from now on (P1).
+        partition.pendingCount = 0;
+        partition.forgetRelease();
+        partition.acknowledged.clear();
+        for (TestBlob blob : blobs) {
+            if (listed.contains(blob.digest())) {
+                assertThat(fixture.isReadable(blob) || isDamageAllowed).isTrue();
+                partition.acknowledged.put(blob.digest(), blob);
+            }
+        }
+    }
+
+    private void checkSpaceIsReclaimed() {
+        IntStream.range(0, partitions.size()).forEach(fixture.store::releasePartition);
+        fixture.runForSeconds(30);
+
+        assertThat(fixture.listFiles(".segment")).isEmpty();
+        assertThat(fixture.listFiles(".blob")).isEmpty();
+        assertThat(fixture.store.getStatus().reclaimableBytes()).isZero();
+        assertThat(fixture.disk.getOpenFileCount()).isZero();
+    }
+}

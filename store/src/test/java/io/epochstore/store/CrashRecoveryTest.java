@@ -1,0 +1,23 @@
+package io.epochstore.store;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seeded runs of {@link CrashModel}. {@code -Dstore.seedCount=N} runs more. */
+final class CrashRecoveryTest {
+    private static final int SEED_COUNT = Integer.getInteger("store.seedCount", 300);
+    private static final int STEP_COUNT = 400;
+
+    @ParameterizedTest(name = "isDamageAllowed={0}")
+    @ValueSource(booleans = {false, true})
+    void agreesWithModelThroughFaults(boolean isDamageAllowed) {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            try {
+                new CrashModel(seed, isDamageAllowed).runSteps(STEP_COUNT);
+            } catch (IOException | RuntimeException | AssertionError e) {
+                throw new AssertionError("seed=" + seed + ": " + e, e);
+            }
+        }
+    }
+}

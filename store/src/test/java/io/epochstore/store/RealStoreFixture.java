@@ -1,0 +1,42 @@
+package io.epochstore.store;
+
+import io.epochstore.net.NettyEventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A {@link LocalStore} on the production event loop, with blocking calls. */
+final class RealStoreFixture implements AutoCloseable {
+    private final CompletableFuture<Object> uncaughtException = new CompletableFuture<>();
+    final NettyEventLoop loop = new NettyEventLoop("store-loop", uncaughtException::completeExceptionally);
+    final SegmentStore store;
+    private final LocalStore local;
+
+    RealStoreFixture(Path directory, StoreOptions options, int partitionBits) throws IOException {
+        local = LocalStore.open(directory, loop, options);
+        store = local.getStore();
+        loop.execute(() -> store.activate(store.getLastIncarnation() + 1, partitionBits));
+    }
+
+    /** Runs {@code call} on the loop, and returns what it passes to its callback. */
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> call.accept(result::complete));
+        CompletableFuture.anyOf(result, uncaughtException)
+                .orTimeout(5, TimeUnit.MINUTES)
+                .join();
+        return result.join();
+    }
+
+    StoreStatus getStatus() {
+        return awaitResult(callback -> callback.accept(store.getStatus()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        local.close();
+        loop.close();
+    }
+}

@@ -1,0 +1,110 @@
+package io.epochstore.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.RecordFormat;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release, reclamation and the full disk. */
+final class ReclamationTest {
+    private static final int SIZE = 1000;
+
+    private final StoreFixture fixture = new StoreFixture(1, StoreFixture.TINY.withSegmentBytes(16 << 10));
+
+    @ParameterizedTest(name = "holeAlignmentBytes={0}")
+    @ValueSource(ints = {0, 64})
+    void reclaimsReleasedSpaceAndKeepsLogPositions(int holeAlignmentBytes) {
+        fixture.options = fixture.options.withReclaimPolicy(new ReclaimPolicy(holeAlignmentBytes, 0.2, 1 << 20));
+        fixture.restart();
+        List<TestBlob> blobs = fixture.storeBlobs(400, SIZE);
+        fixture.saveCursors(new LogPosition(1, 1));
+        LogPage expectedLog = fixture.store.readLog(3, LogPosition.START, 1000);
+        long initialBytes = fixture.disk.getAllocatedBytes();
+
+        fixture.store.releasePartition(0);
+        fixture.store.releasePartition(1);
+        fixture.runForSeconds(30);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.disk.getAllocatedBytes()).isLessThan(initialBytes * 6 / 10);
+        assertThat(blobs).allMatch(blob -> fixture.isReadable(blob) == (blob.getPartition() >= 2));
+        assertThat(fixture.store.readLog(3, LogPosition.START, 1000)).isEqualTo(expectedLog);
+        assertThat(fixture.store.getCursor(0, 1)).isEqualTo(LogPosition.START);
+        assertThat(fixture.store.getCursor(3, 1)).isEqualTo(new LogPosition(1, 1));
+    }
+
+    @Test
+    void rewritesLittleAfterSmallReleaseAndNothingAgainAfterRestart() {
+        fixture.storeBlobs(400, SIZE);
+        fixture.runForSeconds(2);
+        long initialBytes = fixture.disk.getWrittenBytes();
+
+        fixture.store.releasePartition(0);
+        fixture.runForSeconds(30);
+        long bytesAfterRelease = fixture.disk.getWrittenBytes();
+        fixture.restart();
+        fixture.runForSeconds(30);
+
+        assertThat(bytesAfterRelease - initialBytes).isLessThan(initialBytes / 10);
+        assertThat(fixture.disk.getWrittenBytes() - bytesAfterRelease).isLessThan(2000);
+    }
+
+    @Test
+    void deletesFileOfReleasedLargeBlobAfterRestart() {
+        TestBlob blob = fixture.storeBlob(Limits.CHUNK_BYTES + 1);
+
+        fixture.store.releasePartition(blob.getPartition());
+        fixture.scheduler.runFor(Duration.ofMillis(10));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.getCopyState(blob.digest())).isEqualTo(CopyState.ABSENT);
+        assertThat(fixture.store.getStatus().reclaimableBytes()).isEqualTo(blob.content().length);
+        fixture.runForSeconds(3);
+        assertThat(fixture.listFiles(".blob")).isEmpty();
+    }
+
+    @Test
+    void refusesWritesAtCapacityUntilRelease() {
+        fixture.options = fixture.options.withCapacityBytes(100_000);
+        fixture.restart();
+        int storedCount = 0;
+        while (fixture.writeBlob(TestBlob.createRandom(fixture.random, SIZE)) == WriteResult.OK) {
+            storedCount++;
+        }
+
+        assertThat(storedCount).isEqualTo(100_000 / (SIZE + RecordFormat.HEADER_BYTES));
+        assertThat(fixture.store.getStatus().freeBytes()).isZero();
+        assertThat(fixture.writeBlob(TestBlob.createRandom(fixture.random, Limits.CHUNK_BYTES + 1)))
+                .isEqualTo(WriteResult.NO_SPACE);
+        fixture.store.releasePartition(0);
+        fixture.runForSeconds(10);
+        assertThat(fixture.storeBlobs(10, SIZE)).allMatch(fixture::isReadable);
+    }
+
+    @Test
+    void opensReadsAndReclaimsWithoutOneFreeByte() {
+        List<TestBlob> blobs = fixture.storeBlobs(400, SIZE);
+        fixture.runForSeconds(2);
+        fixture.disk.setCapacityBytes(fixture.disk.getAllocatedBytes() + SIZE / 2);
+        TestBlob refused = TestBlob.createRandom(fixture.random, SIZE);
+        assertThat(fixture.writeBlob(refused)).isEqualTo(WriteResult.NO_SPACE);
+        fixture.disk.setCapacityBytes(fixture.disk.getAllocatedBytes());
+
+        fixture.restartAfterPowerLoss();
+
+        assertThat(blobs).allMatch(fixture::isReadable);
+        assertThat(fixture.writeBlob(refused)).isEqualTo(WriteResult.NO_SPACE);
+        assertThat(fixture.writeBlob(blobs.getFirst())).isEqualTo(WriteResult.OK);
+        fixture.store.releasePartition(0);
+        fixture.runForSeconds(30);
+        assertThat(fixture.writeBlob(refused)).isEqualTo(WriteResult.OK);
+        assertThat(fixture.store.getStatus().hasFailed()).isFalse();
+    }
+}

@@ -1,0 +1,138 @@
+package io.epochstore.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.disk.DiskFile;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A store on a simulated disk and loop, with blocking calls. */
+final class StoreFixture {
+    static final int PARTITION_BITS = 2;
+    static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+    static final StoreOptions TINY = StoreOptions.createTiny(new UUID(1, 2), "node-1");
+
+    final Scheduler scheduler;
+    final RandomGenerator random;
+    final SimulatedDisk disk;
+    StoreOptions options;
+    SimulatedLoop loop;
+    SegmentStore store;
+    long incarnation;
+
+    StoreFixture(long seed, StoreOptions options) {
+        this.options = options;
+        scheduler = new Scheduler(seed);
+        random = scheduler.splitRandom();
+        disk = new SimulatedDisk(scheduler.splitRandom());
+        loop = scheduler.createLoop();
+        restart();
+    }
+
+    /** Kills the process, and opens the store without activating it. Tasks take up to 2 ms, in any order. */
+    void reopen() throws IOException {
+        loop.kill();
+        disk.killProcess();
+        SimulatedLoop newLoop = scheduler.createLoop();
+        loop = newLoop;
+        Executor executor = task -> newLoop.schedule(random.nextLong(2_000_000), task);
+        store = SegmentStore.open(disk, loop, StoreExecutors.of(executor), options);
+    }
+
+    void restart() {
+        try {
+            reopen();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        store.activate(++incarnation, PARTITION_BITS);
+    }
+
+    void restartAfterPowerLoss() {
+        disk.losePower();
+        restart();
+    }
+
+    void runForSeconds(int seconds) {
+        scheduler.runFor(Duration.ofSeconds(seconds));
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        scheduler.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+        assertThat(results).hasSize(1);
+        return results.getFirst();
+    }
+
+    WriteResult writeBlob(TestBlob blob) {
+        return awaitResult(callback -> blob.submitTo(store, callback));
+    }
+
+    TestBlob storeBlob(int size) {
+        TestBlob blob = TestBlob.createRandom(random, size);
+        assertThat(writeBlob(blob)).isEqualTo(WriteResult.OK);
+        return blob;
+    }
+
+    List<TestBlob> storeBlobs(int count, int size) {
+        return IntStream.range(0, count).mapToObj(_ -> storeBlob(size)).toList();
+    }
+
+    ReadResult readBlob(TestBlob blob) {
+        return readRange(blob, 0, Integer.MAX_VALUE);
+    }
+
+    ReadResult readRange(TestBlob blob, long offset, int maxLength) {
+        return awaitResult(callback -> store.readBlob(blob.digest(), offset, maxLength, callback));
+    }
+
+    /** Returns whether the blob can be read, and fails if it has wrong bytes. */
+    boolean isReadable(TestBlob blob) {
+        if (!(readBlob(blob) instanceof ReadResult.Found found)) {
+            return false;
+        }
+        assertThat(Arrays.mismatch(found.bytes(), blob.content()))
+                .as("first wrong byte")
+                .isEqualTo(-1);
+        return true;
+    }
+
+    List<Digest> listLog(int partition, LogPosition cursor) {
+        return store.readLog(partition, cursor, Integer.MAX_VALUE).entries().stream()
+                .map(LogPage.Entry::digest)
+                .toList();
+    }
+
+    /** Sets a cursor in every partition, and waits until it is durable. */
+    void saveCursors(LogPosition position) {
+        IntStream.range(0, PARTITION_COUNT).forEach(partition -> store.setCursor(partition, 1, position));
+        runForSeconds(2);
+    }
+
+    List<String> listFiles(String suffix) {
+        return disk.listFiles().stream().filter(name -> name.endsWith(suffix)).toList();
+    }
+
+    void truncateFile(String name, long size) throws IOException {
+        try (DiskFile file = disk.openFile(name)) {
+            file.truncate(size);
+            file.sync();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.epochstore.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.disk.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LocalDiskTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest(name = "prefersNative={0}")
+    @ValueSource(booleans = {true, false})
+    void writesReadsAndPunchesFile(boolean prefersNative) throws IOException {
+        byte[] header = {1, 2, 3};
+        byte[] content = new byte[3 << 20];
+        new SplittableRandom(1).nextBytes(content);
+        byte[] actualHeader = new byte[header.length];
+        byte[] actualContent = new byte[content.length];
+        try (LocalDisk disk = new LocalDisk(directory.resolve("a/b"), prefersNative && LibC.isSupported());
+                DiskFile file = disk.openOrCreateFile("data")) {
+            file.write(5, header, new byte[0], content);
+            file.sync();
+            file.evictCache();
+            file.read(5, actualHeader, actualContent);
+
+            assertThat(file.getSize()).isEqualTo(8 + content.length);
+            assertThat(actualHeader).isEqualTo(header);
+            assertThat(Arrays.mismatch(actualContent, content)).isEqualTo(-1);
+            assertThat(file.tryReadCached(file.getSize() - 1, actualHeader)).isFalse();
+            assertThatThrownBy(() -> file.read(file.getSize() - 1, actualHeader))
+                    .isInstanceOf(EOFException.class);
+            assertThatThrownBy(() -> disk.openFile("missing")).isInstanceOf(NoSuchFileException.class);
+
+            boolean isPunched = file.punchHole(0, 4096);
+            file.truncate(8);
+            file.read(5, actualHeader);
+            assertThat(actualHeader).isEqualTo(isPunched ? new byte[3] : header);
+            assertThat(file.getSize()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    void refusesForeignDirectoryWithoutTouchingIt() throws IOException {
+        Files.writeString(directory.resolve("notes.txt"), "text");
+
+        assertThatThrownBy(() -> LocalDisk.open(directory)).hasMessageContaining("notes.txt");
+        assertThat(directory.toFile().list()).containsExactly("notes.txt");
+    }
+
+    @Test
+    void locksDirectoryAgainstThisAndOtherProcesses() throws Exception {
+        try (LocalDisk _ = LocalDisk.open(directory)) {
+            assertThatThrownBy(() -> LocalDisk.open(directory)).hasMessageContaining("in use");
+            assertThat(openInOtherProcess()).contains("in use by another process");
+        }
+        LocalDisk.open(directory).close();
+    }
+
+    private String openInOtherProcess() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process process = new ProcessBuilder(
+                        java,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Opener.class.getName(),
+                        directory.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        process.waitFor();
+        return output;
+    }
+
+    /** The second process. */
+    static final class Opener {
+        private Opener() {}
+
+        static void main(String[] arguments) throws IOException {
+            LocalDisk.open(Path.of(arguments[0])).close();
+        }
+    }
+}
