@@ -174,9 +174,7 @@ public final class BlobFetcher {
 
         void tryNextSource() {
             List<LogPage.Entry> lacking = listLacking(entries);
-            if (lacking.isEmpty()
-                    || !context.view().isNamedBy(partition)
-                    || context.store().getStatus().hasFailed()) {
+            if (lacking.isEmpty() || !context.view().isNamedBy(partition)) {
                 finish();
                 return;
             }

@@ -1,0 +1,254 @@
+package io.epochstore.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest.SyncReport;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.FreshEpoch;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.store.BlobStore;
+import io.epochstore.store.CopyState;
+import io.epochstore.store.SegmentStore;
+import io.epochstore.store.StoreExecutors;
+import io.epochstore.store.StoreOptions;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import io.epochstore.testkit.SimulatedNetwork;
+import io.epochstore.testkit.SimulatedTransport;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Four real nodes under a scripted ledger. Nodes 0, 1 and 2 start as the replicas of every blob. */
+class StorageNodeTest {
+    private static final byte[] CONTENT = "frame-0001".getBytes(UTF_8);
+    private static final Digest DIGEST = Digest.compute(CONTENT);
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    private final ScriptedLedger ledger = new ScriptedLedger(scheduler, network);
+    private final Transport client = network.attach(new Endpoint("client", "client", 0), scheduler.createLoop());
+    private final List<BlobStore> stores = new ArrayList<>();
+    private final List<StorageNode> nodes = new ArrayList<>();
+    private long firstEpoch;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        for (int nodeId = 0; nodeId < 4; nodeId++) {
+            startNode(nodeId);
+        }
+        waitUntil(() -> nodes.stream().allMatch(node -> node.getReportedEpoch() > 0));
+        firstEpoch = ledger.getEpoch() + 1;
+        publish(new Assignment(
+                ReplicaSet.createCurrent(0, 1, 2, firstEpoch), List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
+    }
+
+    @Test
+    void refusesWritesWithStaleEpochWrongDigestOrOutsideTheSet() {
+        assertFailure(call(0, new Put(firstEpoch - 1, DIGEST, CONTENT)), ErrorCode.STALE_EPOCH);
+        assertFailure(call(0, new Put(firstEpoch, DIGEST, new byte[1])), ErrorCode.DIGEST_MISMATCH);
+        assertFailure(call(3, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NOT_REPLICA);
+        assertThat(stores).allMatch(store -> store.getCopyState(DIGEST) == CopyState.ABSENT);
+    }
+
+    @Test
+    void acknowledgesOnlyWithTheLedgersMajority() {
+        network.isolate(ScriptedLedger.MEMBERS.get(0));
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isEqualTo(new Stored(firstEpoch, false));
+
+        network.isolate(ScriptedLedger.MEMBERS.get(1));
+        assertFailure(call(0, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NO_QUORUM);
+        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isInstanceOf(Content.class);
+
+        network.reconnect(ScriptedLedger.MEMBERS.get(1));
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isEqualTo(new Stored(firstEpoch, true));
+    }
+
+    @Test
+    void givesNoFreshEpochWhileTheLedgerHasUnappliedEntries() {
+        assertThat(call(0, new GetFreshEpoch())).isEqualTo(new FreshEpoch(firstEpoch));
+        ledger.unappliedEntryCount = 1;
+        assertFailure(call(0, new GetFreshEpoch()), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
+    void answersAbsentOnlyOnceRegistered() throws IOException {
+        network.isolate(ScriptedLedger.MEMBERS.getFirst());
+        startNode(4);
+        assertFailure(call(4, new ReadInline(0, DIGEST)), ErrorCode.UNAVAILABLE);
+        assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch));
+    }
+
+    @Test
+    void completesMissingCopiesOfALargeBlobWhoseChunksCameOutOfOrder() {
+        byte[] content = new byte[Limits.CHUNK_BYTES + 100];
+        new SplittableRandom(1).nextBytes(content);
+        Digest digest = Digest.compute(content);
+        var lastChunk = new StageChunk(
+                7,
+                digest,
+                content.length,
+                Limits.CHUNK_BYTES,
+                Arrays.copyOfRange(content, Limits.CHUNK_BYTES, content.length));
+        client.sendRequest(getEndpoint(0), Lane.BULK, lastChunk, TIMEOUT.toNanos(), response -> {});
+        scheduler.runFor(Duration.ofMillis(10));
+        assertThat(call(0, new StageChunk(7, digest, content.length, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES))))
+                .isEqualTo(Response.DONE);
+        assertThat(call(0, lastChunk)).isEqualTo(Response.DONE);
+
+        assertFailure(call(0, new Commit(firstEpoch - 1, digest, 7)), ErrorCode.STALE_EPOCH);
+        assertThat(call(0, new Commit(firstEpoch, digest, 7))).isEqualTo(new Stored(firstEpoch, false));
+
+        waitUntil(() -> holds(1, digest) && holds(2, digest));
+        assertThat(nodes.get(1).getStatistics().movedBytes()).isZero();
+    }
+
+    @Test
+    void reportsOnlyAfterPullingACoverOfThePreviousSet() {
+        network.isolate(getEndpoint(1));
+        network.isolate(getEndpoint(2));
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        long swapEpoch = replaceNode0WithNode3(List.of());
+
+        waitUntil(() -> holds(3, DIGEST));
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(ledger.lastHeartbeats.get(3).reports()).isEmpty();
+
+        network.reconnect(getEndpoint(1));
+        waitUntil(() -> ledger.lastHeartbeats.get(3).reports().size() == 2);
+        assertThat(ledger.lastHeartbeats.get(3).reports())
+                .containsExactly(new SyncReport(0, swapEpoch), new SyncReport(1, swapEpoch));
+        assertThat(nodes.get(3).getStatistics().movedBytes()).isEqualTo(CONTENT.length);
+    }
+
+    @Test
+    void substituteCopiesNewWritesOnlyAndNeverReports() {
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        waitUntil(() -> holds(0, DIGEST) && holds(2, DIGEST));
+        long swapEpoch = replaceNode0WithNode3(List.of(3));
+        byte[] newContent = "frame-0002".getBytes(UTF_8);
+        call(1, new Put(swapEpoch, Digest.compute(newContent), newContent));
+
+        waitUntil(() -> holds(3, Digest.compute(newContent)));
+        scheduler.runFor(TIMEOUT);
+
+        assertThat(holds(3, DIGEST)).isFalse();
+        assertThat(ledger.lastHeartbeats.get(3).reports()).isEmpty();
+    }
+
+    @Test
+    void releasesOnlyAfterAllThreeMembersHoldEveryBlob() {
+        network.isolate(getEndpoint(2));
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        long epoch = ledger.getEpoch() + 1;
+        ledger.publishAssignment(new Assignment(
+                ReplicaSet.createCurrent(3, 1, 2, epoch), List.of(), listSynced(1, 2, 3), List.of(), epoch));
+
+        scheduler.runFor(TIMEOUT);
+        assertThat(holds(0, DIGEST)).isTrue();
+
+        network.reconnect(getEndpoint(2));
+        waitUntil(() -> !holds(0, DIGEST));
+        assertThat(List.of(1, 2, 3)).allMatch(nodeId -> holds(nodeId, DIGEST));
+    }
+
+    private void startNode(int nodeId) throws IOException {
+        Endpoint endpoint = getEndpoint(nodeId);
+        SimulatedLoop loop = scheduler.createLoop();
+        SimulatedTransport transport = network.attach(endpoint, loop);
+        BlobStore store = SegmentStore.open(
+                new SimulatedDisk(scheduler.splitRandom()),
+                loop,
+                StoreExecutors.of(loop),
+                StoreOptions.createTiny(ScriptedLedger.CLUSTER_ID, endpoint.name()));
+        var profile = new NodeProfile(endpoint, "http://node", "rack-" + nodeId, endpoint.name(), 1 << 30);
+        var node = new StorageNode(
+                new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
+                loop,
+                transport,
+                store,
+                Suspicion.NONE);
+        transport.setRequestHandler(node);
+        loop.execute(node::start);
+        stores.add(store);
+        nodes.add(node);
+    }
+
+    private long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
+        long epoch = ledger.getEpoch() + 1;
+        publish(new Assignment(
+                ReplicaSet.createCurrent(3, 1, 2, epoch),
+                List.of(new ReplicaSet(0, 1, 2, firstEpoch, epoch, false)),
+                listSynced(0, 1, 2),
+                deferredNodeIds,
+                firstEpoch));
+        return epoch;
+    }
+
+    private void publish(Assignment assignment) {
+        ledger.publishAssignment(assignment);
+        scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    private List<SyncedEpoch> listSynced(int... nodeIds) {
+        return Arrays.stream(nodeIds)
+                .mapToObj(nodeId -> new SyncedEpoch(nodeId, firstEpoch))
+                .toList();
+    }
+
+    private boolean holds(int nodeId, Digest digest) {
+        return stores.get(nodeId).getCopyState(digest) == CopyState.DURABLE;
+    }
+
+    private Response call(int nodeId, Request request) {
+        List<Response> responses = new ArrayList<>();
+        client.sendRequest(getEndpoint(nodeId), Lane.INTERACTIVE, request, TIMEOUT.toNanos(), responses::add);
+        waitUntil(() -> !responses.isEmpty());
+        return responses.getFirst();
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, TIMEOUT))
+                .as("condition met within %s", TIMEOUT)
+                .isTrue();
+    }
+
+    private static Endpoint getEndpoint(int nodeId) {
+        return new Endpoint("node-" + nodeId, "node", nodeId);
+    }
+
+    private static void assertFailure(Response response, ErrorCode expectedCode) {
+        assertThat(response)
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+    }
+}
