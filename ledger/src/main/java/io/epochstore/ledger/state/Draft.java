@@ -1,0 +1,240 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.settings.Settings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one command to a base state. Committing them creates the next state, and bounds what it retains. */
+final class Draft {
+    static final int MAX_HISTORY_ENTRIES = 4096;
+    static final int MAX_FINISHED_OPERATIONS = 512;
+    private static final int MAX_REFUSED_OPERATIONS = 256;
+    private static final int MAX_RETIRED_NODES = 64;
+    private static final int MAX_RETIRED_STORE_IDS = 4096;
+    private static final int MAX_LOST_DIGESTS = 65_536;
+
+    private final LedgerState base;
+    private final NavigableMap<Integer, NodeInfo> nodes = new TreeMap<>();
+    private final NavigableMap<Integer, NodeRecord> nodeRecords = new TreeMap<>();
+    private final NavigableMap<Integer, Assignment> assignments = new TreeMap<>();
+    private final NavigableMap<Integer, PartitionRecord> partitionRecords = new TreeMap<>();
+    private final NavigableMap<Long, Operation> operations = new TreeMap<>();
+    private final List<UUID> retiredStoreIds = new ArrayList<>();
+    private @Nullable Settings settings;
+    private @Nullable List<Digest> lostDigests;
+    private long movedBytes;
+
+    Draft(LedgerState base) {
+        this.base = base;
+    }
+
+    LedgerState getBase() {
+        return base;
+    }
+
+    /** Returns the epoch that committing this draft would make. */
+    long getEpoch() {
+        return base.getEpoch() + 1;
+    }
+
+    /** Returns 0 before the first placement. */
+    int getPartitionCount() {
+        return base.map().assignments().size();
+    }
+
+    int getNextNodeId() {
+        return Math.max(base.lastNodeId(), nodes.isEmpty() ? 0 : nodes.lastKey()) + 1;
+    }
+
+    @Nullable
+    NodeInfo findNode(int nodeId) {
+        NodeInfo changed = nodes.get(nodeId);
+        return changed != null ? changed : base.map().findNode(nodeId);
+    }
+
+    NodeInfo getNode(int nodeId) {
+        NodeInfo changed = nodes.get(nodeId);
+        return changed != null ? changed : base.map().getNode(nodeId);
+    }
+
+    void putNode(NodeInfo node) {
+        nodes.put(node.id(), node);
+    }
+
+    NodeRecord getNodeRecord(int nodeId) {
+        return nodeRecords.getOrDefault(nodeId, base.getNodeRecord(nodeId));
+    }
+
+    void putNodeRecord(int nodeId, NodeRecord record) {
+        nodeRecords.put(nodeId, record);
+    }
+
+    Assignment getAssignment(int partition) {
+        Assignment changed = assignments.get(partition);
+        return changed != null ? changed : base.map().getAssignment(partition);
+    }
+
+    void putAssignment(int partition, Assignment assignment) {
+        assignments.put(partition, assignment);
+    }
+
+    PartitionRecord getPartitionRecord(int partition) {
+        PartitionRecord changed = partitionRecords.get(partition);
+        return changed != null ? changed : base.partitionRecords().get(partition);
+    }
+
+    void putPartitionRecord(int partition, PartitionRecord record) {
+        partitionRecords.put(partition, record);
+    }
+
+    void putOperation(Operation operation) {
+        operations.put(operation.id(), operation);
+    }
+
+    void addRetiredStoreId(UUID storeId) {
+        retiredStoreIds.add(storeId);
+    }
+
+    void setSettings(Settings newSettings) {
+        settings = newSettings;
+    }
+
+    void addLostDigests(List<Digest> digests) {
+        List<Digest> known = base.map().lostDigests();
+        Set<Digest> added = new LinkedHashSet<>(digests);
+        known.forEach(added::remove);
+        if (!added.isEmpty()) {
+            lostDigests = appendBounded(known, List.copyOf(added), MAX_LOST_DIGESTS);
+        }
+    }
+
+    void addMovedBytes(long byteCount) {
+        movedBytes += byteCount;
+    }
+
+    boolean hasMapChanges() {
+        return !nodes.isEmpty() || !assignments.isEmpty() || settings != null || lostDigests != null;
+    }
+
+    Transition discard() {
+        return Transition.createUnchanged(base, Outcome.APPLIED);
+    }
+
+    Transition reject(RejectionCode code, String message) {
+        return Transition.createRejected(base, code, message);
+    }
+
+    Transition commitWithoutEpoch(Outcome outcome) {
+        if (hasMapChanges()) {
+            throw new IllegalStateException(
+                    "a change to the map of epoch=%d needs an epoch".formatted(base.getEpoch()));
+        }
+        return Transition.createUnchanged(createState(base.map(), List.of(), base.recentHistory()), outcome);
+    }
+
+    /** Commits a decision of the ledger itself. */
+    Transition commitDecision(long timeMillis, String type, Collection<Integer> nodeIds, String reason) {
+        return commitEpoch(Outcome.APPLIED, timeMillis, type, nodeIds, HistoryEntry.LEDGER_OPERATOR, reason);
+    }
+
+    /** Settles the changed partitions, and makes the next epoch with its history entry. */
+    Transition commitEpoch(
+            Outcome outcome,
+            long timeMillis,
+            String type,
+            Collection<Integer> nodeIds,
+            String operator,
+            String reason) {
+        List<MapDelta.Change> changes = new ArrayList<>(assignments.size());
+        assignments.forEach((partition, assignment) ->
+                changes.add(new MapDelta.Change(partition, Settling.settleSets(this, partition, assignment))));
+        List<Integer> removedNodeIds = listExpiredRetiredNodeIds();
+        MapDelta delta = new MapDelta(
+                getEpoch(), List.copyOf(nodes.values()), removedNodeIds, List.copyOf(changes), settings, lostDigests);
+        List<String> names = nodeIds.stream().map(id -> getNode(id).name()).toList();
+        HistoryEntry entry = new HistoryEntry(getEpoch(), timeMillis, type, names, operator, reason);
+        List<HistoryEntry> history = appendBounded(base.recentHistory(), List.of(entry), MAX_HISTORY_ENTRIES);
+        return new Transition(createState(delta.applyTo(base.map()), removedNodeIds, history), outcome, delta, entry);
+    }
+
+    /** Retired nodes stay in the map for operators to see, until later retirements displace them. */
+    private List<Integer> listExpiredRetiredNodeIds() {
+        if (retiredStoreIds.isEmpty()) {
+            return List.of();
+        }
+        List<Integer> retiredIds = base.map().nodes().stream()
+                .filter(node -> node.state() == NodeState.RETIRED)
+                .map(NodeInfo::id)
+                .toList();
+        int excessCount = retiredIds.size() + retiredStoreIds.size() - MAX_RETIRED_NODES;
+        return List.copyOf(retiredIds.subList(0, Math.clamp(excessCount, 0, retiredIds.size())));
+    }
+
+    private LedgerState createState(ClusterMap map, List<Integer> removedNodeIds, List<HistoryEntry> history) {
+        NavigableMap<Integer, NodeRecord> allNodeRecords = new TreeMap<>(base.nodeRecords());
+        allNodeRecords.putAll(nodeRecords);
+        removedNodeIds.forEach(allNodeRecords::remove);
+        return new LedgerState(
+                map,
+                Collections.unmodifiableNavigableMap(allNodeRecords),
+                mergePartitionRecords(map),
+                mergeOperations(),
+                history,
+                appendBounded(base.retiredStoreIds(), retiredStoreIds, MAX_RETIRED_STORE_IDS),
+                getNextNodeId() - 1,
+                Math.max(base.lastOperationId(), operations.isEmpty() ? 0 : operations.lastKey()),
+                base.movedBytes() + movedBytes);
+    }
+
+    private List<PartitionRecord> mergePartitionRecords(ClusterMap map) {
+        if (partitionRecords.isEmpty()) {
+            return base.partitionRecords();
+        }
+        PartitionRecord[] records = base.partitionRecords().toArray(new PartitionRecord[map.getPartitionCount()]);
+        partitionRecords.forEach((partition, record) -> records[partition] = record);
+        return List.of(records);
+    }
+
+    /** Refusals have their own limit, so that a retried unsafe request cannot displace the finished operations. */
+    private NavigableMap<Long, Operation> mergeOperations() {
+        if (operations.isEmpty()) {
+            return base.operations();
+        }
+        NavigableMap<Long, Operation> merged = new TreeMap<>(base.operations());
+        merged.putAll(operations);
+        int refusedCount = 0;
+        int finishedCount = 0;
+        for (Operation operation : List.copyOf(merged.descendingMap().values())) {
+            boolean isExcess = operation.state() == OperationState.REFUSED
+                    ? ++refusedCount > MAX_REFUSED_OPERATIONS
+                    : !operation.isActive() && ++finishedCount > MAX_FINISHED_OPERATIONS;
+            if (isExcess && !operations.containsKey(operation.id())) {
+                merged.remove(operation.id());
+            }
+        }
+        return Collections.unmodifiableNavigableMap(merged);
+    }
+
+    private static <T> List<T> appendBounded(List<T> list, List<T> added, int maxSize) {
+        if (added.isEmpty()) {
+            return list;
+        }
+        List<T> all = new ArrayList<>(list);
+        all.addAll(added);
+        return List.copyOf(all.subList(Math.max(0, all.size() - maxSize), all.size()));
+    }
+}

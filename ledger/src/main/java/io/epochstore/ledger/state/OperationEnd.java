@@ -1,0 +1,124 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Completes and cancels operations. The leader proposes a completion, and P8 is checked again here. */
+final class OperationEnd {
+    private OperationEnd() {}
+
+    static Transition completeOperation(Draft draft, Command.CompleteOperation command) {
+        LedgerState state = draft.getBase();
+        Operation operation = state.operations().get(command.operationId());
+        if (operation == null || !operation.isActive()) {
+            return draft.discard();
+        }
+        // A repeated retire may name a node that has left the map since.
+        NavigableSet<Integer> nodeIds = new TreeSet<>(operation.nodeIds());
+        nodeIds.removeIf(id -> draft.findNode(id) == null);
+        boolean isComplete = switch (operation.getType()) {
+            case ADD, RESUME, DECLARE_LOSS -> true;
+            case MAINTENANCE -> SafetyCheck.listSafeToStop(state, _ -> true).containsAll(nodeIds);
+            case DRAIN, RETIRE ->
+                SafetyCheck.listAffectedPartitions(state, nodeIds).isEmpty();
+        };
+        if (!isComplete) {
+            return draft.discard();
+        }
+        draft.putOperation(operation.withEnd(OperationState.DONE, command.timeMillis(), List.of()));
+        nodeIds.forEach(nodeId -> enterFinalState(draft, operation.getType(), draft.getNode(nodeId)));
+        if (!draft.hasMapChanges()) {
+            return draft.commitWithoutEpoch(Outcome.APPLIED);
+        }
+        if (operation.getType() == OperationType.RETIRE) {
+            forgetOrigins(draft, nodeIds);
+        }
+        OperationRequest request = operation.request();
+        String type = request.type().getKey() + "_done";
+        return draft.commitEpoch(
+                Outcome.APPLIED, command.timeMillis(), type, nodeIds, request.operator(), request.reason());
+    }
+
+    private static void enterFinalState(Draft draft, OperationType type, NodeInfo node) {
+        if (type == OperationType.MAINTENANCE && node.state() == NodeState.ENTERING_MAINTENANCE) {
+            draft.putNode(node.withState(NodeState.MAINTENANCE, node.stopRequestEpoch()));
+        } else if (type == OperationType.DRAIN && node.state() == NodeState.DRAINING) {
+            draft.putNode(node.withState(NodeState.DRAINED, 0));
+        } else if (type == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
+            draft.putNode(node.withState(NodeState.RETIRED, 0));
+            draft.addRetiredStoreId(node.storeId());
+        }
+    }
+
+    private static void forgetOrigins(Draft draft, Set<Integer> nodeIds) {
+        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
+            PartitionRecord record = draft.getPartitionRecord(partition);
+            if (record.originIds().stream().anyMatch(nodeIds::contains)) {
+                draft.putPartitionRecord(partition, record.withoutOrigins(nodeIds));
+            }
+        }
+    }
+
+    /**
+     * A cancelled drain, retire or maintenance makes its nodes active, so their partitions return. A cancelled add or
+     * resume leaves its nodes with the partitions that they have.
+     */
+    static Transition cancelOperation(Draft draft, Command.CancelOperation command) {
+        LedgerState state = draft.getBase();
+        Operation operation = state.operations().get(command.operationId());
+        if (operation == null) {
+            return draft.reject(RejectionCode.UNKNOWN_OPERATION, "no operation has id=" + command.operationId());
+        }
+        if (operation.state() == OperationState.CANCELLED) {
+            return Transition.createUnchanged(state, new Outcome.Decided(operation));
+        }
+        if (!operation.isActive()) {
+            return draft.reject(
+                    RejectionCode.INVALID_STATE,
+                    "operation %d has ended in state=%s".formatted(operation.id(), operation.state()));
+        }
+        if (operation.getType() == OperationType.DECLARE_LOSS) {
+            return draft.reject(RejectionCode.INVALID_STATE, "a declared loss cannot be withdrawn");
+        }
+        List<Integer> nodeIds = operation.nodeIds().stream()
+                .filter(id -> draft.findNode(id) != null)
+                .toList();
+        for (int nodeId : nodeIds) {
+            if (!isClaimed(state, nodeId, other -> other.id() != operation.id() && outlastsCancel(other, operation))) {
+                revertNode(draft, operation.getType(), draft.getNode(nodeId));
+            }
+        }
+        Operation cancelled = operation.withEnd(OperationState.CANCELLED, command.timeMillis(), List.of());
+        draft.putOperation(cancelled);
+        String reason = "operation %d (%s)"
+                .formatted(operation.id(), operation.getType().getKey());
+        return draft.commitEpoch(
+                new Outcome.Decided(cancelled), command.timeMillis(), "cancel", nodeIds, command.operator(), reason);
+    }
+
+    private static boolean outlastsCancel(Operation other, Operation cancelled) {
+        return other.getType() != OperationType.DECLARE_LOSS
+                && other.getType().isRemoval() == cancelled.getType().isRemoval();
+    }
+
+    private static void revertNode(Draft draft, OperationType type, NodeInfo node) {
+        NodeRecord record = draft.getNodeRecord(node.id());
+        if (!type.isRemoval()) {
+            draft.putNodeRecord(node.id(), record.withFlags(false, true));
+        } else if (node.state() == NodeState.DRAINING || node.state() == NodeState.ENTERING_MAINTENANCE) {
+            draft.putNode(node.withState(NodeState.ACTIVE, 0));
+            draft.putNodeRecord(node.id(), record.withFlags(false, false));
+        }
+    }
+
+    /** Whether an active operation that {@code filter} accepts has the node. */
+    static boolean isClaimed(LedgerState state, int nodeId, Predicate<Operation> filter) {
+        return state.listActiveOperations().stream()
+                .anyMatch(operation -> operation.nodeIds().contains(nodeId) && filter.test(operation));
+    }
+}

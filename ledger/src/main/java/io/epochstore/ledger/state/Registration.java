@@ -1,0 +1,156 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** P1: every start of a node is treated as a possible old disk. */
+final class Registration {
+    private static final int MAX_LABEL_LENGTH = 255;
+
+    private final Draft draft;
+    private final Map<String, NodeInfo> nodesByName = new HashMap<>();
+    private final Map<UUID, NodeInfo> nodesByStoreId = new HashMap<>();
+    private final NavigableSet<Integer> registeredIds = new TreeSet<>();
+    private final List<String> reformattedNames = new ArrayList<>();
+
+    private Registration(Draft draft) {
+        this.draft = draft;
+        for (NodeInfo node : draft.getBase().map().nodes()) {
+            if (node.state() != NodeState.RETIRED) {
+                indexNode(node);
+            }
+        }
+    }
+
+    static Transition registerNodes(Draft draft, Command.RegisterNodes command) {
+        Registration registration = new Registration(draft);
+        Outcome outcome = new Outcome.Registrations(
+                command.registrations().stream().map(registration::registerNode).toList());
+        if (registration.registeredIds.isEmpty()) {
+            return Transition.createUnchanged(draft.getBase(), outcome);
+        }
+        registration.invalidateAssignments();
+        List<String> names = registration.reformattedNames;
+        return draft.commitEpoch(
+                outcome,
+                command.timeMillis(),
+                "register",
+                registration.registeredIds,
+                HistoryEntry.LEDGER_OPERATOR,
+                names.isEmpty() ? "process started" : "new data directory on " + String.join(", ", names));
+    }
+
+    private Response registerNode(LedgerRequest.Register request) {
+        Response.Failure refusal = findRefusal(request);
+        if (refusal != null) {
+            return refusal;
+        }
+        NodeInfo old = nodesByName.get(request.profile().endpoint().name());
+        if (old != null && draft.getNodeRecord(old.id()).startId().equals(request.startId())) {
+            return new Response.Registered(request.startId(), old.id(), old.incarnation());
+        }
+        if (old != null && registeredIds.contains(old.id())) {
+            return new Response.Failure(ErrorCode.UNAVAILABLE, "another process is registering as " + old.name());
+        }
+        NodeInfo node = createIncarnation(old, request);
+        if (old != null && !old.storeId().equals(node.storeId())) {
+            reformattedNames.add(node.name());
+        }
+        draft.putNode(node);
+        draft.putNodeRecord(node.id(), draft.getNodeRecord(node.id()).withStartId(request.startId()));
+        indexNode(node);
+        registeredIds.add(node.id());
+        return new Response.Registered(request.startId(), node.id(), node.incarnation());
+    }
+
+    /** The health is kept: the failure detector brings a node back once it sends heartbeats, and damps flapping. */
+    private NodeInfo createIncarnation(@Nullable NodeInfo old, LedgerRequest.Register request) {
+        long epoch = draft.getEpoch();
+        NodeProfile profile = request.profile();
+        UUID storeId = request.storeId();
+        if (old == null) {
+            return new NodeInfo(
+                    draft.getNextNodeId(), profile, storeId, epoch, epoch, NodeState.PENDING, NodeHealth.UP, 0);
+        }
+        long storeIncarnation = old.storeId().equals(storeId) ? old.storeIncarnation() : epoch;
+        return new NodeInfo(
+                old.id(), profile, storeId, epoch, storeIncarnation, old.state(), old.health(), old.stopRequestEpoch());
+    }
+
+    private Response.@Nullable Failure findRefusal(LedgerRequest.Register request) {
+        LedgerState state = draft.getBase();
+        NodeProfile profile = request.profile();
+        String name = profile.endpoint().name();
+        if (!request.clusterId().equals(state.map().clusterId())) {
+            return new Response.Failure(
+                    ErrorCode.WRONG_TARGET,
+                    "the node belongs to clusterId=%s, and this ledger to clusterId=%s"
+                            .formatted(request.clusterId(), state.map().clusterId()));
+        }
+        if (!isValid(profile)) {
+            return createRefusal("name, rack and host need 1 to %d characters, and capacityBytes=%d must be positive"
+                    .formatted(MAX_LABEL_LENGTH, profile.capacityBytes()));
+        }
+        if (state.retiredStoreIds().contains(request.storeId())) {
+            return createRefusal("the data directory of %s belongs to a retired node; erase it to join as a new node"
+                    .formatted(name));
+        }
+        NodeInfo owner = nodesByStoreId.get(request.storeId());
+        if (owner != null && !owner.name().equals(name)) {
+            return createRefusal("the data directory of %s belongs to %s".formatted(name, owner.name()));
+        }
+        if (request.storedEpoch() > state.getEpoch()) {
+// Not fatal: the node keeps serving its blobs, and retries until an operator has recovered the ledger.
+return new Response.Failure(ErrorCode.UNAVAILABLE, 
+                    "%s has storedEpoch=%d, above the ledger's epoch=%d: the ledger has lost history and needs recovery"
+                            .formatted(name, request.storedEpoch(), state.getEpoch()));
+        }
+        return null;
+    }
+
+    private static boolean isValid(NodeProfile profile) {
+        return profile.capacityBytes() > 0
+                && profile.httpUrl().length() <= 2 * MAX_LABEL_LENGTH
+                && Stream.of(profile.endpoint().name(), profile.endpoint().host(), profile.rack(), profile.host())
+                        .allMatch(label -> !label.isBlank() && label.length() <= MAX_LABEL_LENGTH);
+    }
+
+    private static Response.Failure createRefusal(String message) {
+        return new Response.Failure(ErrorCode.REGISTRATION_REFUSED, message);
+    }
+
+    /** Clears the nodes' synced epochs, and supersedes the current sets that contain them. */
+    private void invalidateAssignments() {
+        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
+            Assignment assignment = draft.getAssignment(partition);
+            if (assignment.listNamedNodeIds().stream().anyMatch(registeredIds::contains)) {
+                List<SyncedEpoch> remaining = assignment.syncedEpochs().stream()
+                        .filter(entry -> !registeredIds.contains(entry.nodeId()))
+                        .toList();
+                draft.putAssignment(partition, Assignments.withSyncedEpochs(assignment, remaining));
+            }
+        }
+        Replacement.supersedeSetsOf(draft, registeredIds);
+    }
+
+    private void indexNode(NodeInfo node) {
+        nodesByName.put(node.name(), node);
+        nodesByStoreId.put(node.storeId(), node);
+    }
+}

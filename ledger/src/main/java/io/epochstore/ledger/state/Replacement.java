@@ -1,0 +1,185 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.SyncedEpoch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * P4: the only code that creates a current set. One epoch replaces at most one member, and only after a member of the
+ * set that the last replacement superseded has adopted it.
+ */
+public final class Replacement {
+    private Replacement() {}
+
+    /**
+     * Whether the partition may have its next replacement. Until then, all three members of a superseded set could still
+     * be at its epoch, and a reader would take their agreement as proof that its map is fresh (P6).
+     */
+    public static boolean isGateOpen(PartitionRecord record, Map<Integer, Long> adoptedEpochs) {
+        ReplicaSet gate = record.gate();
+        return gate == null
+                || gate.listNodeIds().stream().anyMatch(id -> adoptedEpochs.getOrDefault(id, 0L) >= gate.endEpoch());
+    }
+
+    /** A synced epoch is evidence of adoption that is in the log, so it outlasts the node and the leader. */
+    static void openGateIfSynced(Draft draft, int partition, Assignment assignment) {
+        PartitionRecord record = draft.getPartitionRecord(partition);
+        ReplicaSet gate = record.gate();
+        if (gate != null
+                && gate.listNodeIds().stream().anyMatch(id -> assignment.getSyncedEpoch(id) >= gate.endEpoch())) {
+            draft.putPartitionRecord(partition, record.withGate(null));
+        }
+    }
+
+    static Transition placePartitions(Draft draft, Command.PlacePartitions command) {
+        ClusterMap map = draft.getBase().map();
+        if (map.hasPlacement() || command.nodeIds().size() != map.getPartitionCount() * ReplicaSet.SIZE) {
+            return draft.discard();
+        }
+        long epoch = draft.getEpoch();
+        for (int partition = 0; partition < map.getPartitionCount(); partition++) {
+            int offset = partition * ReplicaSet.SIZE;
+            List<Integer> nodeIds = List.copyOf(command.nodeIds().subList(offset, offset + ReplicaSet.SIZE));
+            if (nodeIds.stream().distinct().filter(id -> canJoinSet(draft, id)).count() != ReplicaSet.SIZE) {
+                return draft.discard();
+            }
+            // No blob exists yet, so each member is a full holder.
+            List<SyncedEpoch> entries =
+                    nodeIds.stream().map(id -> new SyncedEpoch(id, epoch)).toList();
+            ReplicaSet current = Assignments.createSet(nodeIds, epoch, 0, false);
+            draft.putAssignment(partition, new Assignment(current, List.of(), entries, List.of(), epoch));
+            draft.putPartitionRecord(partition, new PartitionRecord(nodeIds, PartitionRecord.NO_ORIGINS, null));
+        }
+        return draft.commitDecision(command.timeMillis(), "place", List.of(), "first placement");
+    }
+
+    /** Supersedes each current set that contains one of {@code nodeIds} by a set with the same nodes. */
+    static void supersedeSetsOf(Draft draft, Set<Integer> nodeIds) {
+        for (int partition = 0; partition < draft.getPartitionCount() && !nodeIds.isEmpty(); partition++) {
+            List<Integer> memberIds = draft.getAssignment(partition).current().listNodeIds();
+            if (memberIds.stream().anyMatch(nodeIds::contains)) {
+                supersedeSet(draft, partition, memberIds);
+            }
+        }
+    }
+
+    /** Ends the current set, and returns it as it joins the previous sets. */
+    static ReplicaSet supersedeSet(Draft draft, int partition, List<Integer> newMemberIds) {
+        Assignment assignment = draft.getAssignment(partition);
+        ReplicaSet old = assignment.current();
+        ReplicaSet ended =
+                Assignments.createSet(old.listNodeIds(), old.startEpoch(), draft.getEpoch(), old.isLossDeclared());
+        // A set that still has two failed members can save nothing, so the declared loss extends to it.
+        long failedCount = newMemberIds.stream()
+                .filter(id -> draft.getNode(id).health() == NodeHealth.FAILED)
+                .count();
+        boolean isLossDeclared = old.isLossDeclared() && failedCount >= ReplicaSet.WRITE_QUORUM;
+        List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
+        previous.add(ended);
+        ReplicaSet current = Assignments.createSet(newMemberIds, draft.getEpoch(), 0, isLossDeclared);
+        draft.putAssignment(partition, Assignments.withSets(assignment, current, previous));
+        return ended;
+    }
+
+    static Transition applyMoves(Draft draft, Command.ApplyMoves command) {
+        BitSet movedPartitions = new BitSet();
+        Map<Move.Kind, Integer> countsByKind = new EnumMap<>(Move.Kind.class);
+        for (Move move : command.moves()) {
+            if (isValid(draft, move, command.adoptedEpochs()) && !movedPartitions.get(move.partition())) {
+                applyMove(draft, move);
+                movedPartitions.set(move.partition());
+                countsByKind.merge(move.kind(), 1, Integer::sum);
+            }
+        }
+        if (countsByKind.isEmpty()) {
+            return draft.discard();
+        }
+        String reason = countsByKind.entrySet().stream()
+                .map(entry -> entry.getKey().name().toLowerCase(Locale.ROOT) + "=" + entry.getValue())
+                .collect(Collectors.joining(", "));
+        return draft.commitDecision(command.timeMillis(), "move", List.of(), reason);
+    }
+
+    /** The plan was made from an older state, so this repeats every condition that the map can show. */
+    private static boolean isValid(Draft draft, Move move, Map<Integer, Long> adoptedEpochs) {
+        int slot = move.slot();
+        if (move.partition() < 0
+                || move.partition() >= draft.getPartitionCount()
+                || slot < 0
+                || slot >= ReplicaSet.SIZE) {
+            return false;
+        }
+        Assignment assignment = draft.getAssignment(move.partition());
+        PartitionRecord record = draft.getPartitionRecord(move.partition());
+        if (assignment.current().startEpoch() != move.startEpoch()) {
+            return false;
+        }
+        int nodeId = move.nodeId();
+        int homeId = record.homeIds().get(slot);
+        boolean isMember = assignment.current().getNodeId(slot) == nodeId;
+        boolean canTakeSlot = canJoinSet(draft, nodeId)
+                && (isMember || (!assignment.current().contains(nodeId) && isGateOpen(record, adoptedEpochs)));
+        boolean canBeNewHolder = canTakeSlot && !record.homeIds().contains(nodeId);
+        return switch (move.kind()) {
+            case BACKFILL -> isMember && assignment.isDeferred(nodeId);
+            case SUBSTITUTE -> canBeNewHolder && !isMember;
+            case RETURN -> canTakeSlot && !isMember && nodeId == homeId;
+            case EVACUATE -> canBeNewHolder && !draft.getBase().canBeHome(draft.getNode(homeId));
+            case RESTORE -> canBeNewHolder && record.originIds().get(slot) == nodeId;
+            case REBALANCE -> canBeNewHolder && draft.getNode(homeId).state() == NodeState.ACTIVE;
+        };
+    }
+
+    private static boolean canJoinSet(Draft draft, int nodeId) {
+        NodeInfo node = draft.findNode(nodeId);
+        return node != null && node.state() == NodeState.ACTIVE && node.isLive();
+    }
+
+    private static void applyMove(Draft draft, Move move) {
+        int partition = move.partition();
+        PartitionRecord record = changeHome(draft.getPartitionRecord(partition), move);
+        List<Integer> memberIds = draft.getAssignment(partition).current().listNodeIds();
+        int oldMemberId = memberIds.get(move.slot());
+        if (oldMemberId != move.nodeId()) {
+            List<Integer> newMemberIds = Assignments.replaceElement(memberIds, move.slot(), move.nodeId());
+            record = record.withGate(supersedeSet(draft, partition, newMemberIds));
+        }
+        draft.putPartitionRecord(partition, record);
+
+        Assignment assignment = draft.getAssignment(partition);
+        List<Integer> deferredIds = new ArrayList<>(assignment.deferredNodeIds());
+        deferredIds.removeIf(id -> id == oldMemberId);
+        if (move.kind() == Move.Kind.SUBSTITUTE && !assignment.isFullHolder(move.nodeId())) {
+            deferredIds.add(move.nodeId());
+        }
+        draft.putAssignment(partition, Assignments.withDeferredNodeIds(assignment, deferredIds));
+    }
+
+    private static PartitionRecord changeHome(PartitionRecord record, Move move) {
+        return switch (move.kind()) {
+            case SUBSTITUTE, BACKFILL, RETURN -> record;
+            case EVACUATE, RESTORE, REBALANCE -> {
+                int slot = move.slot();
+                List<Integer> originIds = record.originIds();
+                if (move.kind() == Move.Kind.EVACUATE && originIds.get(slot) == PartitionRecord.NO_NODE) {
+                    originIds = Assignments.replaceElement(
+                            originIds, slot, record.homeIds().get(slot));
+                }
+                List<Integer> homeIds = Assignments.replaceElement(record.homeIds(), slot, move.nodeId());
+                yield new PartitionRecord(homeIds, originIds, record.gate()).withoutOrigins(homeIds);
+            }
+        };
+    }
+}

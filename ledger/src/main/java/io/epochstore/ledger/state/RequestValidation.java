@@ -1,0 +1,46 @@
+package io.epochstore.ledger.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of an operator's input that need no state. They run before a request enters the log, to bound its size. */
+public final class RequestValidation {
+    private static final int MAX_NODES = 2048;
+    private static final int MAX_DIGESTS = 1024;
+    private static final int MAX_NAME_LENGTH = 255;
+    private static final int MAX_REASON_LENGTH = 1024;
+
+    private RequestValidation() {}
+
+    /** Returns what is wrong with {@code request}, or null. */
+    public static @Nullable String findError(OperationRequest request) {
+        if (request.nodeNames().isEmpty() && request.digests().isEmpty()) {
+            return "the request names no nodes";
+        }
+        if (!request.digests().isEmpty() && request.type() != OperationType.DECLARE_LOSS) {
+            return "digests apply only to declare_loss, not to type="
+                    + request.type().getKey();
+        }
+        if (request.nodeNames().size() > MAX_NODES || request.digests().size() > MAX_DIGESTS) {
+            return "the request has %d nodes and %d digests; the limits are %d and %d"
+                    .formatted(request.nodeNames().size(), request.digests().size(), MAX_NODES, MAX_DIGESTS);
+        }
+        List<String> names = new ArrayList<>(request.nodeNames());
+        names.add(Objects.requireNonNullElse(request.idempotencyKey(), ""));
+        return findTextError(names, request.operator(), request.reason());
+    }
+
+    /** Returns which text is too long, or null. */
+    public static @Nullable String findTextError(Collection<String> names, String operator, String reason) {
+        if (reason.length() > MAX_REASON_LENGTH) {
+            return "reason has %d characters; the limit is %d".formatted(reason.length(), MAX_REASON_LENGTH);
+        }
+        if (operator.length() > MAX_NAME_LENGTH || names.stream().anyMatch(name -> name.length() > MAX_NAME_LENGTH)) {
+            return "a name, key or value has more than %d characters".formatted(MAX_NAME_LENGTH);
+        }
+        return null;
+    }
+}
