@@ -116,8 +116,9 @@ final class Registration {
             return createRefusal("the data directory of %s belongs to %s".formatted(name, owner.name()));
         }
         if (request.storedEpoch() > state.getEpoch()) {
-// Not fatal: the node keeps serving its blobs, and retries until an operator has recovered the ledger.
-return new Response.Failure(ErrorCode.UNAVAILABLE, 
+            // Not fatal: the node keeps serving its blobs, and retries until an operator has recovered the ledger.
+            return new Response.Failure(
+                    ErrorCode.UNAVAILABLE,
                     "%s has storedEpoch=%d, above the ledger's epoch=%d: the ledger has lost history and needs recovery"
                             .formatted(name, request.storedEpoch(), state.getEpoch()));
         }

@@ -1,0 +1,180 @@
+package io.epochstore.ledger.planner;
+
+import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
+
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.state.Move;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads partitions over more racks and hosts where that has become possible, and then moves slots from nodes above
+ * their target to nodes below it. No node both gives and receives, so the movement is minimal. Only settled partitions
+ * whose homes all serve are moved.
+ */
+final class Balancer {
+    /** A node receives only while this fraction of its usable space stays free, twice that at which it is nearly full. */
+    private static final double RESERVE_FRACTION = 0.1;
+
+    private final Layout layout;
+    private final NodeSelector selector;
+    private final PlanBuilder plan;
+    private final RandomGenerator random;
+    private final int[] nodeIds;
+
+    Balancer(Layout layout, NodeSelector selector, PlanBuilder plan, RandomGenerator random) {
+        this.layout = layout;
+        this.selector = selector;
+        this.plan = plan;
+        this.random = random;
+        nodeIds = layout.listAvailableIds();
+    }
+
+    void planMoves() {
+        int partitionCount = layout.getState().map().assignments().size();
+        boolean isSpreading = false;
+        for (int partition = 0; partition < partitionCount; partition++) {
+            isSpreading |= isMovable(partition) && spreadPartition(partition);
+        }
+        if (!isSpreading && !Arrays.stream(nodeIds).allMatch(layout::isBalanced)) {
+            balanceLoads(partitionCount);
+        }
+    }
+
+    private boolean isMovable(int partition) {
+        if (plan.isDecided(partition) || !layout.getAssignment(partition).isSettled()) {
+            return false;
+        }
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            int homeId = layout.getHomeId(partition, slot);
+            if (homeId != layout.getMemberId(partition, slot) || !layout.isAvailable(homeId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Moves the copy that lowers the penalty most, and among equals the one on the more loaded node. */
+    private boolean spreadPartition(int partition) {
+        List<Integer> homeIds =
+                layout.getState().partitionRecords().get(partition).homeIds();
+        if (!layout.getTopology().canSpreadWider(homeIds.get(0), homeIds.get(1), homeIds.get(2))) {
+            return false;
+        }
+        int slot = IntStream.range(0, ReplicaSet.SIZE)
+                .boxed()
+                .max(Comparator.<Integer>comparingInt(
+                                index -> layout.computeHomePenalty(partition, index, homeIds.get(index)))
+                        .thenComparingDouble(index -> layout.getSurplus(homeIds.get(index))))
+                .orElseThrow();
+        int nodeId = selector.selectHome(partition, slot);
+        if (nodeId == NO_NODE || !acceptsPartitions(nodeId) || computePenaltyChange(partition, slot, nodeId) >= 0) {
+            return false;
+        }
+        plan.addMoveInWave(Move.Kind.REBALANCE, partition, slot, nodeId);
+        return true;
+    }
+
+    /** Receivers take one slot each in turn, so that the first does not use up the donors that suit the others. */
+    private void balanceLoads(int partitionCount) {
+        Map<Integer, List<Integer>> partitionsByDonor = new HashMap<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            for (int slot = 0; slot < ReplicaSet.SIZE && isMovable(partition); slot++) {
+                partitionsByDonor
+                        .computeIfAbsent(layout.getHomeId(partition, slot), _ -> new ArrayList<>())
+                        .add(partition);
+            }
+        }
+        Queue<Receiver> receivers =
+                new PriorityQueue<>(Comparator.comparingDouble(receiver -> getRelativeSurplus(receiver.nodeId)));
+        Arrays.stream(nodeIds).filter(this::acceptsPartitions).forEach(id -> receivers.add(new Receiver(id)));
+        while (!receivers.isEmpty() && !plan.isFull()) {
+            Receiver receiver = receivers.remove();
+            int donorId = selectDonor(receiver);
+            if (donorId != NO_NODE) {
+                if (!takeSlot(receiver.nodeId, donorId, partitionsByDonor.getOrDefault(donorId, List.of()))) {
+                    receiver.unsuitableDonorIds.set(donorId);
+                }
+                receivers.add(receiver);
+            }
+        }
+    }
+
+    /** Returns the most overloaded node whose slot would bring it or the receiver closer to the tolerance. */
+    private int selectDonor(Receiver receiver) {
+        double receiverSurplus = layout.getSurplus(receiver.nodeId);
+        if (receiverSurplus >= 0) {
+            return NO_NODE;
+        }
+        boolean isReceiverBalanced = layout.isBalanced(receiver.nodeId);
+        int bestId = NO_NODE;
+        for (int nodeId : nodeIds) {
+            if (layout.getSurplus(nodeId) > 0
+                    && !(isReceiverBalanced && layout.isBalanced(nodeId))
+                    && !receiver.unsuitableDonorIds.get(nodeId)
+                    && (bestId == NO_NODE || getRelativeSurplus(nodeId) > getRelativeSurplus(bestId))) {
+                bestId = nodeId;
+            }
+        }
+        return bestId;
+    }
+
+    /** Returns whether one of the donor's partitions suits the receiver. */
+    private boolean takeSlot(int receiverId, int donorId, List<Integer> partitions) {
+        NodeStatistics statistics = layout.getObservation().getNode(receiverId).getStatistics();
+        double reserveBytes = RESERVE_FRACTION * ((double) statistics.usedBytes() + statistics.freeBytes());
+        int offset = partitions.isEmpty() ? 0 : random.nextInt(partitions.size());
+        for (int index = 0; index < partitions.size(); index++) {
+            int partition = partitions.get((offset + index) % partitions.size());
+            if (plan.isDecided(partition)
+                    || layout.isUsed(partition, receiverId)
+                    || layout.getFreeBytes(receiverId) - layout.getPartitionBytes(partition) <= reserveBytes) {
+                continue;
+            }
+            int slot = layout.getState()
+                    .partitionRecords()
+                    .get(partition)
+                    .homeIds()
+                    .indexOf(donorId);
+            if (computePenaltyChange(partition, slot, receiverId) <= 0) {
+                // Postponed moves count too. Otherwise nodes with a free wave would take a slow node's share.
+                plan.addMoveInWave(Move.Kind.REBALANCE, partition, slot, receiverId);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int computePenaltyChange(int partition, int slot, int nodeId) {
+        return layout.computeHomePenalty(partition, slot, nodeId)
+                - layout.computeHomePenalty(partition, slot, layout.getHomeId(partition, slot));
+    }
+
+    private double getRelativeSurplus(int nodeId) {
+        return layout.getSurplus(nodeId) / layout.getTargetLoad(nodeId);
+    }
+
+    private boolean acceptsPartitions(int nodeId) {
+        return !layout.getState().getNodeRecord(nodeId).isFillCancelled();
+    }
+
+    /** A node that may be below its target, and the donors that have no partition for it. */
+    private static final class Receiver {
+        final int nodeId;
+        final BitSet unsuitableDonorIds = new BitSet();
+
+        Receiver(int nodeId) {
+            this.nodeId = nodeId;
+        }
+    }
+}

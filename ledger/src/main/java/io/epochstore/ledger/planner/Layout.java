@@ -1,0 +1,243 @@
+package io.epochstore.ledger.planner;
+
+import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.ledger.state.LedgerState;
+import java.util.BitSet;
+
+/**
+ * A working copy of the homes and of each node's load, which the planner changes as it chooses moves. Slots are numbered
+ * as in {@link PartitionRecord}. Confined to one thread.
+ */
+public final class Layout {
+    /** The imbalance that is left alone. It is below the promised 5%, and large enough to keep data from drifting. */
+    private static final double BALANCE_TOLERANCE = 0.03;
+
+    private static final int MIN_WAVE_PARTITIONS = 4;
+
+    private final LedgerState state;
+    private final ClusterObservation observation;
+    private final Topology topology;
+    private final long maxIncomingCount;
+
+    /** Three for each partition. */
+    private final int[] homeIds;
+
+    // Indexed by node ID.
+    private final int[] homeCounts;
+    private final int[] substituteCounts;
+    private final int[] incomingCounts;
+    private final long[] freeBytes;
+    private final BitSet liveIds = new BitSet();
+    private final BitSet silentIds = new BitSet();
+    private final BitSet possibleHomeIds = new BitSet();
+    private final BitSet availableIds = new BitSet();
+
+    public Layout(LedgerState state, ClusterObservation observation) {
+        this.state = state;
+        this.observation = observation;
+        topology = new Topology(state, observation);
+        ClusterMap map = state.map();
+        long waveBytes = map.settings().getValue(Setting.WAVE_SIZE);
+        maxIncomingCount = Math.max(MIN_WAVE_PARTITIONS, waveBytes / Math.max(1, observation.getMeanPartitionBytes()));
+        homeIds = new int[map.getPartitionCount() * ReplicaSet.SIZE];
+        int size = state.lastNodeId() + 1;
+        homeCounts = new int[size];
+        substituteCounts = new int[size];
+        incomingCounts = new int[size];
+        freeBytes = new long[size];
+        for (NodeInfo node : map.nodes()) {
+            NodeObservation observed = observation.getNode(node.id());
+            freeBytes[node.id()] = observed.getStatistics().freeBytes();
+            liveIds.set(node.id(), node.isLive());
+            silentIds.set(node.id(), observed.isSilent());
+            possibleHomeIds.set(node.id(), state.canBeHome(node));
+            availableIds.set(node.id(), node.state() == NodeState.ACTIVE && node.isLive() && observed.isResponsive());
+        }
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            countPartition(partition);
+        }
+    }
+
+    private void countPartition(int partition) {
+        Assignment assignment = getAssignment(partition);
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
+            int memberId = assignment.current().getNodeId(slot);
+            setHome(partition, slot, homeId);
+            if (memberId != homeId) {
+                addSubstitute(memberId);
+            }
+            if (isIncoming(assignment, memberId)) {
+                addIncoming(partition, memberId);
+            }
+        }
+    }
+
+    /** Whether the member is copying a partition that it did not have before. */
+    public static boolean isIncoming(Assignment assignment, int memberId) {
+        return !assignment.isSettled()
+                && !assignment.isFullHolder(memberId)
+                && !assignment.isDeferred(memberId)
+                && !assignment.previous().getFirst().contains(memberId);
+    }
+
+    /** Returns the number of partitions that the node should be the home of. */
+    public double getTargetLoad(int nodeId) {
+        return topology.getTargetLoad(nodeId);
+    }
+
+    /** Returns the partitions by which the node is above its target; negative if it is below. */
+    public double getSurplus(int nodeId) {
+        return homeCounts[nodeId] - getTargetLoad(nodeId);
+    }
+
+    public boolean isBalanced(int nodeId) {
+        return Math.abs(getSurplus(nodeId)) <= Math.max(1, BALANCE_TOLERANCE * getTargetLoad(nodeId));
+    }
+
+    /** Returns the slot's origin if it is back in service and fits next to the other homes, else {@code NO_NODE}. */
+    public int findRestorableOrigin(int partition, int slot) {
+        int originId = findReturnedOrigin(partition, slot);
+        if (originId == NO_NODE) {
+            return NO_NODE;
+        }
+        int peerId0 = getHomeAfterRestore(partition, getOtherSlot(slot, 0));
+        int peerId1 = getHomeAfterRestore(partition, getOtherSlot(slot, 1));
+        boolean fits = topology.computePenalty(originId, peerId0, peerId1)
+                <= topology.computePenalty(getHomeId(partition, slot), peerId0, peerId1);
+        return fits ? originId : NO_NODE;
+    }
+
+    private int getHomeAfterRestore(int partition, int slot) {
+        int originId = findReturnedOrigin(partition, slot);
+        return originId != NO_NODE ? originId : getHomeId(partition, slot);
+    }
+
+    private int findReturnedOrigin(int partition, int slot) {
+        int originId = state.partitionRecords().get(partition).originIds().get(slot);
+        if (originId == NO_NODE || !isLive(originId) || !canBeHome(originId)) {
+            return NO_NODE;
+        }
+        boolean isUsedElsewhere = isUsed(partition, originId) && getMemberId(partition, slot) != originId;
+        return isUsedElsewhere || state.getNodeRecord(originId).isFillCancelled() ? NO_NODE : originId;
+    }
+
+    /** Returns the slot after {@code slot} for {@code index} 0, and the one after that for 1. */
+    static int getOtherSlot(int slot, int index) {
+        return (slot + 1 + index) % ReplicaSet.SIZE;
+    }
+
+    /** Returns the penalty of making the node the slot's home. */
+    int computeHomePenalty(int partition, int slot, int nodeId) {
+        return topology.computePenalty(
+                nodeId,
+                getFutureHomeId(partition, getOtherSlot(slot, 0)),
+                getFutureHomeId(partition, getOtherSlot(slot, 1)));
+    }
+
+    /** Returns the slot's home, or if that is leaving, the substitute that will probably succeed it. */
+    int getFutureHomeId(int partition, int slot) {
+        if (canBeHome(getHomeId(partition, slot))) {
+            return getHomeId(partition, slot);
+        }
+        return canBeHome(getMemberId(partition, slot)) ? getMemberId(partition, slot) : NO_NODE;
+    }
+
+    /** Whether the node is a home or a current member of the partition. */
+    boolean isUsed(int partition, int nodeId) {
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            if (getHomeId(partition, slot) == nodeId || getMemberId(partition, slot) == nodeId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    int getHomeId(int partition, int slot) {
+        return homeIds[partition * ReplicaSet.SIZE + slot];
+    }
+
+    int getMemberId(int partition, int slot) {
+        return getAssignment(partition).current().getNodeId(slot);
+    }
+
+    void setHome(int partition, int slot, int nodeId) {
+        homeCounts[getHomeId(partition, slot)]--;
+        homeCounts[nodeId]++;
+        homeIds[partition * ReplicaSet.SIZE + slot] = nodeId;
+    }
+
+    void addSubstitute(int nodeId) {
+        substituteCounts[nodeId]++;
+    }
+
+    void addIncoming(int partition, int nodeId) {
+        incomingCounts[nodeId]++;
+        freeBytes[nodeId] -= getPartitionBytes(partition);
+    }
+
+    int getHomeCount(int nodeId) {
+        return homeCounts[nodeId];
+    }
+
+    int getSubstituteCount(int nodeId) {
+        return substituteCounts[nodeId];
+    }
+
+    boolean hasWaveCapacity(int nodeId) {
+        return incomingCounts[nodeId] < maxIncomingCount;
+    }
+
+    /** Returns the node's free space after the copies that it has been ordered to make. */
+    long getFreeBytes(int nodeId) {
+        return freeBytes[nodeId];
+    }
+
+    long getPartitionBytes(int partition) {
+        return observation.partitionBytes()[partition];
+    }
+
+    boolean isLive(int nodeId) {
+        return liveIds.get(nodeId);
+    }
+
+    boolean isSilent(int nodeId) {
+        return silentIds.get(nodeId);
+    }
+
+    boolean canBeHome(int nodeId) {
+        return possibleHomeIds.get(nodeId);
+    }
+
+    /** Whether the node is active, live and responsive, as a node must be to join a set. */
+    boolean isAvailable(int nodeId) {
+        return availableIds.get(nodeId);
+    }
+
+    int[] listAvailableIds() {
+        return availableIds.stream().toArray();
+    }
+
+    Assignment getAssignment(int partition) {
+        return state.map().getAssignment(partition);
+    }
+
+    LedgerState getState() {
+        return state;
+    }
+
+    ClusterObservation getObservation() {
+        return observation;
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+}

@@ -1,0 +1,46 @@
+package io.epochstore.ledger.planner;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.view.Traffic;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a ledger member knows of a node from its heartbeats.
+ *
+ * @param isResponsive whether its last heartbeat is recent and its disk works
+ * @param isSilent whether it is not responsive, although the member was able to hear it
+ */
+public record NodeObservation(
+        LedgerRequest.@Nullable Heartbeat lastHeartbeat,
+        long heartbeatAgeNanos,
+        boolean isResponsive,
+        boolean isSilent,
+        Traffic traffic) {
+
+    public static final NodeObservation UNKNOWN = new NodeObservation(null, 0, false, false, Traffic.NONE);
+
+    private static final NodeStatistics NO_STATISTICS =
+            new NodeStatistics(0, 0, 0, 0, 0, 0, ReplicaSet.SIZE, 0, 0, 0, 0, 0, 0);
+
+    /** Returns the last reported statistics, or zeros. */
+    public NodeStatistics getStatistics() {
+        return lastHeartbeat == null ? NO_STATISTICS : lastHeartbeat.statistics();
+    }
+
+    /** Returns the node's present suspects. A node that is silent suspects nobody. */
+    public List<Integer> listSuspectedNodeIds() {
+        return lastHeartbeat == null || !isResponsive ? List.of() : lastHeartbeat.suspectedNodeIds();
+    }
+
+    public List<Digest> listUnavailableDigests() {
+        return lastHeartbeat == null || !isResponsive ? List.of() : lastHeartbeat.unavailableDigests();
+    }
+
+    public boolean isFull() {
+        return isResponsive && getStatistics().freeBytes() <= 0;
+    }
+}

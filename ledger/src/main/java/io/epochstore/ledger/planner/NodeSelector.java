@@ -1,0 +1,80 @@
+package io.epochstore.ledger.planner;
+
+import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
+
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the node for a slot: the lowest placement penalty first, and then the lowest load relative to its target.
+ * Ties are broken at random, which scatters a node's partitions over all of its possible peers.
+ */
+final class NodeSelector {
+    private final Layout layout;
+    private final int[] candidateIds;
+    private final RandomGenerator random;
+
+    /** A fraction of a partition that is added to each candidate's load, and drawn again when it is chosen. */
+    private final double[] jitters;
+
+    NodeSelector(Layout layout, int[] candidateIds, RandomGenerator random) {
+        this.layout = layout;
+        this.candidateIds = candidateIds;
+        this.random = random;
+        jitters = random.doubles(candidateIds.length).toArray();
+    }
+
+    /** Returns a node with space for the partition, or {@code NO_NODE}. */
+    int selectHome(int partition, int slot) {
+        long byteCount = layout.getPartitionBytes(partition);
+        return selectNode(
+                layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 0)),
+                layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 1)),
+                false,
+                id -> layout.getFreeBytes(id) > byteCount && !layout.isUsed(partition, id));
+    }
+
+    /** Chooses as for a home, so that the writes that the substitute takes are in the right location if repair follows. */
+    int selectSubstitute(int partition, int slot) {
+        return selectNode(
+                getLiveMemberId(partition, Layout.getOtherSlot(slot, 0)),
+                getLiveMemberId(partition, Layout.getOtherSlot(slot, 1)),
+                true,
+                id -> layout.getFreeBytes(id) > 0 && !layout.isUsed(partition, id));
+    }
+
+    /** Chooses a home for an empty partition whose other homes, so far, are the two peers. */
+    int selectFirstHome(int peerId0, int peerId1) {
+        return selectNode(peerId0, peerId1, false, id -> id != peerId0 && id != peerId1);
+    }
+
+    private int getLiveMemberId(int partition, int slot) {
+        int memberId = layout.getMemberId(partition, slot);
+        return layout.isLive(memberId) ? memberId : NO_NODE;
+    }
+
+    private int selectNode(int peerId0, int peerId1, boolean countsSubstitutes, IntPredicate isEligible) {
+        int bestIndex = -1;
+        int bestPenalty = Integer.MAX_VALUE;
+        double bestLoad = Double.POSITIVE_INFINITY;
+        for (int index = 0; index < candidateIds.length; index++) {
+            int nodeId = candidateIds[index];
+            int penalty = layout.getTopology().computePenalty(nodeId, peerId0, peerId1);
+            if (penalty > bestPenalty) {
+                continue;
+            }
+            int count = layout.getHomeCount(nodeId) + (countsSubstitutes ? layout.getSubstituteCount(nodeId) : 0);
+            double load = (count + jitters[index]) / layout.getTargetLoad(nodeId);
+            if ((penalty < bestPenalty || load < bestLoad) && isEligible.test(nodeId)) {
+                bestIndex = index;
+                bestPenalty = penalty;
+                bestLoad = load;
+            }
+        }
+        if (bestIndex < 0) {
+            return NO_NODE;
+        }
+        jitters[bestIndex] = random.nextDouble();
+        return candidateIds[bestIndex];
+    }
+}
