@@ -3,9 +3,7 @@ package io.epochstore.ledger.planner;
 import io.epochstore.core.Digest;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.ledger.view.Traffic;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -41,17 +39,6 @@ public record ClusterObservation(
             }
         });
         return epochs;
-    }
-
-    /** Returns the nodes that suspect each node, by the suspect's ID. */
-    public NavigableMap<Integer, List<Integer>> collectAccusers() {
-        NavigableMap<Integer, List<Integer>> accusers = new TreeMap<>();
-        nodes.forEach((accuserId, node) -> {
-            for (int suspectId : node.listSuspectedNodeIds()) {
-                accusers.computeIfAbsent(suspectId, _ -> new ArrayList<>()).add(accuserId);
-            }
-        });
-        return accusers;
     }
 
     public NavigableSet<Digest> collectUnavailableDigests() {

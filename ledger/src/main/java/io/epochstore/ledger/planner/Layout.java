@@ -115,6 +115,15 @@ public final class Layout {
         return fits ? originId : NO_NODE;
     }
 
+    /** Whether some available node that the partition does not use has space for it. */
+    public boolean hasSpareNode(int partition) {
+        return availableIds.stream().anyMatch(id -> canReceive(partition, id));
+    }
+
+    boolean canReceive(int partition, int nodeId) {
+        return freeBytes[nodeId] > getPartitionBytes(partition) && !isUsed(partition, nodeId);
+    }
+
     private int getHomeAfterRestore(int partition, int slot) {
         int originId = findReturnedOrigin(partition, slot);
         return originId != NO_NODE ? originId : getHomeId(partition, slot);
@@ -221,7 +230,7 @@ public final class Layout {
         return availableIds.get(nodeId);
     }
 
-    int[] listAvailableIds() {
+    public int[] listAvailableIds() {
         return availableIds.stream().toArray();
     }
 

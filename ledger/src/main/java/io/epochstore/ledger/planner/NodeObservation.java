@@ -5,7 +5,11 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.view.Traffic;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,17 @@ public record NodeObservation(
 
     private static final NodeStatistics NO_STATISTICS =
             new NodeStatistics(0, 0, 0, 0, 0, 0, ReplicaSet.SIZE, 0, 0, 0, 0, 0, 0);
+
+    /** Returns the nodes that suspect each node, by the suspect's ID. */
+    public static Map<Integer, List<Integer>> collectAccusers(NavigableMap<Integer, NodeObservation> nodes) {
+        Map<Integer, List<Integer>> accusers = new TreeMap<>();
+        nodes.forEach((accuserId, node) -> {
+            for (int suspectId : node.listSuspectedNodeIds()) {
+                accusers.computeIfAbsent(suspectId, _ -> new ArrayList<>()).add(accuserId);
+            }
+        });
+        return accusers;
+    }
 
     /** Returns the last reported statistics, or zeros. */
     public NodeStatistics getStatistics() {

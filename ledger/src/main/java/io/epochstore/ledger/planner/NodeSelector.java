@@ -26,12 +26,11 @@ final class NodeSelector {
 
     /** Returns a node with space for the partition, or {@code NO_NODE}. */
     int selectHome(int partition, int slot) {
-        long byteCount = layout.getPartitionBytes(partition);
         return selectNode(
                 layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 0)),
                 layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 1)),
                 false,
-                id -> layout.getFreeBytes(id) > byteCount && !layout.isUsed(partition, id));
+                id -> layout.canReceive(partition, id));
     }
 
     /** Chooses as for a home, so that the writes that the substitute takes are in the right location if repair follows. */

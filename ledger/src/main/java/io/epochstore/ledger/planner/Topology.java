@@ -106,7 +106,7 @@ final class Topology {
         double usableBytes = (double) statistics.usedBytes() + statistics.freeBytes();
         boolean isNearlyFull =
                 observation.isResponsive() && statistics.freeBytes() <= NEARLY_FULL_FRACTION * usableBytes;
-        return isNearlyFull ? Math.clamp(usableBytes, 1, profile.capacityBytes()) : profile.capacityBytes();
+        return isNearlyFull ? Math.clamp(usableBytes, 1, (double) profile.capacityBytes()) : profile.capacityBytes();
     }
 
     /** Divides the copies among the racks, each rack's among its hosts, and each host's among its nodes. */

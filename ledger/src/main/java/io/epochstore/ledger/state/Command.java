@@ -18,7 +18,7 @@ public sealed interface Command {
     @Tag(2)
     record Initialize(long timeMillis, UUID clusterId, int partitionBits, Settings settings) implements Command {}
 
-    /** P1, for a batch of nodes with distinct names. */
+    /** P1, for a batch of nodes. */
     @Tag(3)
     record RegisterNodes(long timeMillis, List<LedgerRequest.Register> registrations) implements Command {}
 

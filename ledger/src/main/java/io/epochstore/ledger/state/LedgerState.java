@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * The immutable replicated state. Its size depends on the cluster's size, not on its age.
@@ -66,10 +67,11 @@ public record LedgerState(
         return (node.state() == NodeState.ACTIVE || node.state().isMaintenance()) && !isLost(node);
     }
 
-    /** Whether a set of the partition names the node, or the node is one of its homes. */
-    public boolean isAssigned(int partition, int nodeId) {
-        return map.getAssignment(partition).namesNode(nodeId)
-                || partitionRecords.get(partition).homeIds().contains(nodeId);
+    /** Whether an active operation that {@code filter} accepts has the node. */
+    public boolean isClaimed(int nodeId, Predicate<Operation> filter) {
+        return operations.values().stream()
+                .anyMatch(operation ->
+                        operation.isActive() && operation.nodeIds().contains(nodeId) && filter.test(operation));
     }
 
     public List<Operation> listActiveOperations() {

@@ -30,6 +30,12 @@ public record Operation(
         return state == OperationState.RUNNING;
     }
 
+    /** Returns this operation as a dry run shows it. */
+    public Operation withoutId() {
+        return new Operation(
+                0, request, nodeIds, state, epoch, startTimeMillis, endTimeMillis, blockers, affectedPartitionCount);
+    }
+
     Operation withNodeIds(List<Integer> newNodeIds) {
         return new Operation(
                 id,

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Completes and cancels operations. The leader proposes a completion, and P8 is checked again here. */
 final class OperationEnd {
@@ -89,7 +88,7 @@ final class OperationEnd {
                 .filter(id -> draft.findNode(id) != null)
                 .toList();
         for (int nodeId : nodeIds) {
-            if (!isClaimed(state, nodeId, other -> other.id() != operation.id() && outlastsCancel(other, operation))) {
+            if (!state.isClaimed(nodeId, other -> other.id() != operation.id() && outlastsCancel(other, operation))) {
                 revertNode(draft, operation.getType(), draft.getNode(nodeId));
             }
         }
@@ -114,11 +113,5 @@ final class OperationEnd {
             draft.putNode(node.withState(NodeState.ACTIVE, 0));
             draft.putNodeRecord(node.id(), record.withFlags(false, false));
         }
-    }
-
-    /** Whether an active operation that {@code filter} accepts has the node. */
-    static boolean isClaimed(LedgerState state, int nodeId, Predicate<Operation> filter) {
-        return state.listActiveOperations().stream()
-                .anyMatch(operation -> operation.nodeIds().contains(nodeId) && filter.test(operation));
     }
 }

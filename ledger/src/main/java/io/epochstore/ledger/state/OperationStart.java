@@ -177,8 +177,7 @@ final class OperationStart {
                 isNewDecision |= record.isFillCancelled();
             }
             if (request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
-                isNewDecision |=
-                        !OperationEnd.isClaimed(state, nodeId, other -> other.getType() == OperationType.RETIRE);
+                isNewDecision |= !state.isClaimed(nodeId, other -> other.getType() == OperationType.RETIRE);
                 if (node.health() == NodeHealth.DOWN) {
                     draft.putNode(draft.getNode(nodeId).withHealth(NodeHealth.FAILED));
                 }

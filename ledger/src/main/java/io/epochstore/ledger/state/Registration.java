@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** P1: every start of a node is treated as a possible old disk. */
-final class Registration {
+public final class Registration {
     private static final int MAX_LABEL_LENGTH = 255;
 
     private final Draft draft;
@@ -57,11 +57,16 @@ final class Registration {
     }
 
     private Response registerNode(LedgerRequest.Register request) {
-        Response.Failure refusal = findRefusal(request);
+        Response.Failure refusal = findRefusal(draft.getBase(), request);
         if (refusal != null) {
             return refusal;
         }
-        NodeInfo old = nodesByName.get(request.profile().endpoint().name());
+        String name = request.profile().endpoint().name();
+        NodeInfo owner = nodesByStoreId.get(request.storeId());
+        if (owner != null && !owner.name().equals(name)) {
+            return createRefusal("the data directory of %s belongs to %s".formatted(name, owner.name()));
+        }
+        NodeInfo old = nodesByName.get(name);
         if (old != null && draft.getNodeRecord(old.id()).startId().equals(request.startId())) {
             return new Response.Registered(request.startId(), old.id(), old.incarnation());
         }
@@ -93,8 +98,8 @@ final class Registration {
                 old.id(), profile, storeId, epoch, storeIncarnation, old.state(), old.health(), old.stopRequestEpoch());
     }
 
-    private Response.@Nullable Failure findRefusal(LedgerRequest.Register request) {
-        LedgerState state = draft.getBase();
+    /** Returns why the request is refused whatever else is in its batch, or null. The leader checks this first. */
+    public static Response.@Nullable Failure findRefusal(LedgerState state, LedgerRequest.Register request) {
         NodeProfile profile = request.profile();
         String name = profile.endpoint().name();
         if (!request.clusterId().equals(state.map().clusterId())) {
@@ -110,10 +115,6 @@ final class Registration {
         if (state.retiredStoreIds().contains(request.storeId())) {
             return createRefusal("the data directory of %s belongs to a retired node; erase it to join as a new node"
                     .formatted(name));
-        }
-        NodeInfo owner = nodesByStoreId.get(request.storeId());
-        if (owner != null && !owner.name().equals(name)) {
-            return createRefusal("the data directory of %s belongs to %s".formatted(name, owner.name()));
         }
         if (request.storedEpoch() > state.getEpoch()) {
             // Not fatal: the node keeps serving its blobs, and retries until an operator has recovered the ledger.

@@ -1,9 +1,12 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.settings.Setting;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of an operator's input that need no state. They run before a request enters the log, to bound its size. */
@@ -31,6 +34,19 @@ public final class RequestValidation {
         List<String> names = new ArrayList<>(request.nodeNames());
         names.add(Objects.requireNonNullElse(request.idempotencyKey(), ""));
         return findTextError(names, request.operator(), request.reason());
+    }
+
+    /** Returns what is wrong with a change of settings, or null. */
+    public static @Nullable String findSettingsError(Map<String, String> values, String operator, String reason) {
+        if (values.size() > Setting.values().length) {
+            return "the request has %d values, and there are %d settings"
+                    .formatted(values.size(), Setting.values().length);
+        }
+        return findTextError(
+                Stream.concat(values.keySet().stream(), values.values().stream())
+                        .toList(),
+                operator,
+                reason);
     }
 
     /** Returns which text is too long, or null. */

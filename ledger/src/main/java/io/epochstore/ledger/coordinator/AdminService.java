@@ -1,0 +1,229 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.log.SubmitResult;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.state.RequestValidation;
+import io.epochstore.ledger.state.StateMachine;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.status.MemberFacts;
+import io.epochstore.ledger.status.StatusReport;
+import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.NodeView;
+import io.epochstore.ledger.view.OperationView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link LedgerAdmin}. A change enters the log only after a barrier has committed, so a leader that is cut off
+ * refuses it for good instead of leaving it in its log with an unknown outcome.
+ */
+final class AdminService implements LedgerAdmin {
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalLedger ledger;
+    private final HeartbeatTable heartbeats;
+    private final Supplier<MemberFacts> memberFacts;
+    private final BatchTrigger barrierTrigger;
+    private final NavigableMap<Long, Long> totalBytesByOperationId = new TreeMap<>();
+    private List<Consumer<AdminResult<LedgerState>>> barrierWaiters = new ArrayList<>();
+
+    AdminService(
+            EventLoop loop,
+            Transport transport,
+            LocalLedger ledger,
+            HeartbeatTable heartbeats,
+            Supplier<MemberFacts> memberFacts) {
+        this.loop = loop;
+        this.transport = transport;
+        this.ledger = ledger;
+        this.heartbeats = heartbeats;
+        this.memberFacts = memberFacts;
+        barrierTrigger = new BatchTrigger(loop, 0, 0, this::submitBarrier);
+    }
+
+    @Override
+    public void submitOperation(
+            OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationView>> callback) {
+        String error = RequestValidation.findError(request);
+        Consumer<Command> decide = isDryRun
+                ? command -> previewOperation(command, callback)
+                : command -> commitChange(command, callback, outcome -> describeOutcome(outcome, callback));
+        confirmQuorum(
+                error,
+                callback,
+                () -> new AdmissionProbe(loop, ledger, heartbeats, request, decide).probeNodes(transport));
+    }
+
+    private void previewOperation(Command command, Consumer<AdminResult<OperationView>> callback) {
+        LedgerState state = ledger.getState();
+        ClusterObservation observation = heartbeats.observeCluster();
+        loop.offload(() -> describePreview(StateMachine.applyCommand(state, command), observation), callback);
+    }
+
+    private static AdminResult<OperationView> describePreview(Transition transition, ClusterObservation observation) {
+        if (transition.outcome() instanceof Outcome.Rejected(RejectionCode code, String message)) {
+            return new AdminResult.Failure<>(code, message);
+        }
+        Operation operation = ((Outcome.Decided) transition.outcome()).operation();
+        StatusReport report = new StatusReport(transition.state(), observation, new TreeMap<>());
+        return new AdminResult.Success<>(report.describeOperation(operation.withoutId()));
+    }
+
+    @Override
+    public void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationView>> callback) {
+        Command command = new Command.CancelOperation(loop.readWallClockMillis(), operationId, operator);
+        confirmQuorum(
+                RequestValidation.findTextError(List.of(), operator, ""),
+                callback,
+                () -> commitChange(command, callback, outcome -> describeOutcome(outcome, callback)));
+    }
+
+    @Override
+    public void changeSettings(
+            Map<String, String> values, String operator, String reason, Consumer<AdminResult<Settings>> callback) {
+        Command command =
+                new Command.ChangeSettings(loop.readWallClockMillis(), new TreeMap<>(values), operator, reason);
+        confirmQuorum(
+                RequestValidation.findSettingsError(values, operator, reason),
+                callback,
+                () -> commitChange(
+                        command,
+                        callback,
+                        _ -> callback.accept(
+                                new AdminResult.Success<>(ledger.getMap().settings()))));
+    }
+
+    /** Runs {@code next} unless the input has an error or this member cannot commit. */
+    private <T> void confirmQuorum(@Nullable String inputError, Consumer<AdminResult<T>> callback, Runnable next) {
+        if (inputError != null) {
+            callback.accept(new AdminResult.Failure<>(RejectionCode.INVALID_REQUEST, inputError));
+            return;
+        }
+        readFreshState(result -> {
+            if (result instanceof AdminResult.Failure<LedgerState>(RejectionCode code, String message)) {
+                callback.accept(new AdminResult.Failure<>(code, message));
+            } else {
+                next.run();
+            }
+        });
+    }
+
+    private <T> void commitChange(Command command, Consumer<AdminResult<T>> callback, Consumer<Outcome> onApplied) {
+        ledger.submitCommand(command, result -> {
+            switch (result) {
+                case SubmitResult.Committed(Outcome.Rejected(RejectionCode code, String message)) ->
+                    callback.accept(new AdminResult.Failure<>(code, message));
+                case SubmitResult.Committed(Outcome outcome) -> onApplied.accept(outcome);
+                case SubmitResult.NotLeader _ -> callback.accept(createNotLeader());
+                case SubmitResult.Unknown(String cause) ->
+                    callback.accept(new AdminResult.Failure<>(
+                            RejectionCode.OUTCOME_UNKNOWN,
+                            "the request may still take effect (%s); repeat it with the same idempotency key"
+                                    .formatted(cause)));
+            }
+        });
+    }
+
+    @Override
+    public void readFreshState(Consumer<AdminResult<LedgerState>> callback) {
+        barrierWaiters.add(callback);
+        barrierTrigger.requestRun();
+    }
+
+    private boolean submitBarrier(Runnable onFinished) {
+        List<Consumer<AdminResult<LedgerState>>> waiters = barrierWaiters;
+        barrierWaiters = new ArrayList<>();
+        ledger.submitCommand(new Command.Barrier(), result -> {
+            AdminResult<LedgerState> answer = switch (result) {
+                case SubmitResult.Committed _ -> new AdminResult.Success<>(ledger.getState());
+                case SubmitResult.NotLeader _ -> createNotLeader();
+                case SubmitResult.Unknown(String cause) ->
+                    new AdminResult.Failure<>(
+                            RejectionCode.NO_QUORUM, "the leader cannot reach the ledger's majority: " + cause);
+            };
+            onFinished.run();
+            waiters.forEach(waiter -> waiter.accept(answer));
+        });
+        return true;
+    }
+
+    private <T> AdminResult<T> createNotLeader() {
+        return new AdminResult.Failure<>(
+                RejectionCode.NOT_LEADER, ledger.getStatus().memberName() + " is not the leader");
+    }
+
+    @Override
+    public LedgerState getState() {
+        return ledger.getState();
+    }
+
+    @Override
+    public void describeCluster(Consumer<ClusterView> callback) {
+        MemberFacts facts = memberFacts.get();
+        buildView(report -> report.describeCluster(facts), callback);
+    }
+
+    @Override
+    public void listNodes(Consumer<List<NodeView>> callback) {
+        buildView(StatusReport::listNodes, callback);
+    }
+
+    @Override
+    public void listOperations(Consumer<List<OperationView>> callback) {
+        buildView(StatusReport::listOperations, callback);
+    }
+
+    @Override
+    public void describeOperation(long operationId, Consumer<AdminResult<OperationView>> callback) {
+        Operation operation = ledger.getState().operations().get(operationId);
+        if (operation == null) {
+            callback.accept(
+                    new AdminResult.Failure<>(RejectionCode.UNKNOWN_OPERATION, "no operation has id=" + operationId));
+        } else {
+            describeOperation(operation, callback);
+        }
+    }
+
+    private void describeOutcome(Outcome outcome, Consumer<AdminResult<OperationView>> callback) {
+        Operation decided = ((Outcome.Decided) outcome).operation();
+        describeOperation(ledger.getState().operations().getOrDefault(decided.id(), decided), callback);
+    }
+
+    private void describeOperation(Operation operation, Consumer<AdminResult<OperationView>> callback) {
+        buildView(report -> report.describeOperation(operation), view -> {
+            totalBytesByOperationId.merge(view.id(), view.bytesTotal(), Math::max);
+            totalBytesByOperationId
+                    .keySet()
+                    .retainAll(ledger.getState().operations().keySet());
+            callback.accept(new AdminResult.Success<>(view));
+        });
+    }
+
+    @Override
+    public void selectMaintenanceBatch(List<String> candidateNames, int maxCount, Consumer<List<String>> callback) {
+        buildView(report -> report.selectMaintenanceBatch(candidateNames, maxCount), callback);
+    }
+
+    private <T> void buildView(Function<StatusReport, T> builder, Consumer<T> callback) {
+        LedgerState state = ledger.getState();
+        ClusterObservation observation = heartbeats.observeCluster();
+        Map<Long, Long> totalBytes = new TreeMap<>(totalBytesByOperationId);
+        loop.offload(() -> builder.apply(new StatusReport(state, observation, totalBytes)), callback);
+    }
+}

@@ -1,0 +1,123 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.StateMachine;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Gathers the evidence for one operator request (P8), by probing nodes after the request has arrived. */
+final class AdmissionProbe {
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After this, a request that the responders so far would admit does not wait for the others. */
+    private static final long EARLY_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+
+    private final EventLoop loop;
+    private final LocalLedger ledger;
+    private final HeartbeatTable heartbeats;
+    private final OperationRequest request;
+    private final Consumer<Command> callback;
+    private final NavigableMap<Integer, Long> responders = new TreeMap<>();
+    private int pendingCount;
+    private boolean isFinished;
+
+    /** {@code callback} gets the request's command, with the evidence in it. */
+    AdmissionProbe(
+            EventLoop loop,
+            LocalLedger ledger,
+            HeartbeatTable heartbeats,
+            OperationRequest request,
+            Consumer<Command> callback) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.heartbeats = heartbeats;
+        this.request = request;
+        this.callback = callback;
+    }
+
+    void probeNodes(Transport transport) {
+        List<NodeInfo> nodes =
+                ledger.getMap().nodes().stream().filter(this::needsProbe).toList();
+        pendingCount = nodes.size();
+        for (NodeInfo node : nodes) {
+            transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, new Request.Ping(), TIMEOUT_NANOS, response -> {
+                if (response instanceof Response.Pong pong) {
+                    responders.put(node.id(), pong.incarnation());
+                }
+                if (--pendingCount == 0) {
+                    finishProbe(createCommand());
+                }
+            });
+        }
+        if (nodes.isEmpty()) {
+            finishProbe(createCommand());
+        } else if (request.type().isRemoval()) {
+            loop.schedule(EARLY_DECISION_NANOS, this::finishIfAdmitted);
+        }
+    }
+
+    /** A removal needs holders and targets anywhere in the cluster. A declared loss needs the named nodes to be silent. */
+    private boolean needsProbe(NodeInfo node) {
+        if (request.type().isRemoval()) {
+            return node.isLive() && node.state() != NodeState.PENDING;
+        }
+        return request.type() == OperationType.DECLARE_LOSS
+                && request.nodeNames().contains(node.name());
+    }
+
+    private void finishIfAdmitted() {
+        if (isFinished) {
+            return;
+        }
+        LedgerState state = ledger.getState();
+        Command command = createCommand();
+        loop.offload(() -> StateMachine.applyCommand(state, command).outcome(), outcome -> {
+            if (outcome instanceof Outcome.Decided(Operation operation)
+                    && operation.state() != OperationState.REFUSED) {
+                finishProbe(createCommand());
+            }
+        });
+    }
+
+    private void finishProbe(Command command) {
+        if (!isFinished) {
+            isFinished = true;
+            callback.accept(command);
+        }
+    }
+
+    private Command createCommand() {
+        NavigableMap<Integer, AdmissionEvidence.Space> spaceByNodeId = new TreeMap<>();
+        Set<Digest> unavailableDigests = new HashSet<>();
+        heartbeats.observeNodes().forEach((nodeId, observed) -> {
+            NodeStatistics statistics = observed.getStatistics();
+            spaceByNodeId.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
+            unavailableDigests.addAll(observed.listUnavailableDigests());
+        });
+        List<Digest> digests =
+                request.digests().stream().filter(unavailableDigests::contains).toList();
+        AdmissionEvidence evidence = new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests);
+        return new Command.SubmitOperation(loop.readWallClockMillis(), request, evidence);
+    }
+}

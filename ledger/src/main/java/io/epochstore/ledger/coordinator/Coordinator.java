@@ -1,0 +1,193 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.log.LedgerLog;
+import io.epochstore.ledger.log.LogListener;
+import io.epochstore.ledger.log.LogStatus;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.status.MemberFacts;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger member apart from its log: it serves the storage nodes, and while it leads, it turns their heartbeats and the
+ * operators' requests into commands. Confined to one event loop, on which it does nothing that visits every partition.
+ */
+public final class Coordinator implements RequestHandler, LogListener {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A tick that is this late means that the member itself was paused. */
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** For what no event announces: free space, backfill counters, and commands whose outcome was unknown. */
+    private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int MIN_PROBE_SPACING_MICROS = 1000;
+
+    /** Limits a member to 62,500 majority probes a second, which one event loop can answer. */
+    private static final int PROBE_SPACING_MICROS_PER_NODE = 16;
+
+    private final CoordinatorConfig config;
+    private final EventLoop loop;
+    private final LocalLedger ledger;
+    private final MapPublisher publisher;
+    private final HeartbeatTable heartbeats;
+    private final MovedBytesRecorder movedBytes;
+    private final Registrar registrar;
+    private final ReportBatcher reports;
+    private final FailureDetector failureDetector;
+    private final PlacementDriver placement;
+    private final LedgerAdmin admin;
+
+    private RepairBudget repairBudget = RepairBudget.divideRates(Settings.DEFAULTS, List.of());
+    private long highestNodeEpoch;
+    private long lastTickNanos;
+    private boolean wasLeader;
+    private boolean isInitializing;
+
+    public Coordinator(CoordinatorConfig config, EventLoop loop, Transport transport, LedgerLog log) {
+        this.config = config;
+        this.loop = loop;
+        ledger = new LocalLedger(log);
+        publisher = new MapPublisher(loop);
+        heartbeats = new HeartbeatTable(loop);
+        movedBytes = new MovedBytesRecorder(ledger, heartbeats);
+        registrar = new Registrar(loop, transport, ledger, movedBytes);
+        reports = new ReportBatcher(loop, ledger);
+        failureDetector = new FailureDetector(loop, ledger);
+        placement = new PlacementDriver(loop, ledger, heartbeats);
+        admin = new AdminService(loop, transport, ledger, heartbeats, this::collectMemberFacts);
+    }
+
+    /** Starts the timers. Called once, on the loop. */
+    public void start() {
+        lastTickNanos = loop.readNanos();
+        loop.scheduleRepeating(TICK_NANOS, this::runTick);
+        loop.scheduleRepeating(REVIEW_NANOS, () -> {
+            movedBytes.recordCounters();
+            placement.requestPlan();
+        });
+    }
+
+    public LedgerAdmin getAdmin() {
+        return admin;
+    }
+
+    /** Returns the highest epoch that a storage node of this cluster has shown this member. */
+    public long getHighestNodeEpoch() {
+        return highestNodeEpoch;
+    }
+
+    @Override
+    public void handleRequest(Request request, Consumer<Response> responder) {
+        switch (request) {
+            case LedgerRequest.ProbeMajority _ -> responder.accept(createProbeAck());
+            case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
+            case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
+            case LedgerRequest.Register register -> {
+                if (register.clusterId().equals(config.clusterId())) {
+                    highestNodeEpoch = Math.max(highestNodeEpoch, register.storedEpoch());
+                }
+                registrar.handleRegister(register, responder);
+            }
+            default ->
+                responder.accept(new Response.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "a ledger member does not serve " + request.getClass().getSimpleName()));
+        }
+    }
+
+    private Response createProbeAck() {
+        LogStatus status = ledger.getStatus();
+        return new Response.ProbeAck(
+                status.memberName(),
+                status.membership(),
+                getReportedEpoch(status),
+                ledger.getAppliedIndex(),
+                status.lastLogIndex(),
+                Math.max(MIN_PROBE_SPACING_MICROS, PROBE_SPACING_MICROS_PER_NODE * heartbeats.getNodeCount()));
+    }
+
+    private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat) {
+        highestNodeEpoch = Math.max(highestNodeEpoch, heartbeat.epoch());
+        LogStatus status = ledger.getStatus();
+        if (heartbeats.recordHeartbeat(heartbeat) && status.isLeader()) {
+            reports.addReports(heartbeat);
+        }
+        return new Response.HeartbeatAck(
+                getReportedEpoch(status),
+                status.isLeader(),
+                status.membership().version(),
+                repairBudget.getRate(heartbeat.statistics()));
+    }
+
+    private long getReportedEpoch(LogStatus status) {
+        return status.isCaughtUp() ? ledger.getState().getEpoch() : 0;
+    }
+
+    @Override
+    public void acceptTransition(long logIndex, Transition transition) {
+        adoptState(logIndex, transition.state(), transition.delta());
+    }
+
+    @Override
+    public void acceptState(long logIndex, LedgerState state) {
+        adoptState(logIndex, state, null);
+    }
+
+    private void adoptState(long logIndex, LedgerState state, @Nullable MapDelta delta) {
+        LedgerState oldState = ledger.getState();
+        ledger.setState(logIndex, state);
+        heartbeats.adoptMap(state.map());
+        publisher.publishMap(state.map(), delta);
+        if (state.getEpoch() != oldState.getEpoch() || state.lastOperationId() != oldState.lastOperationId()) {
+            placement.requestPlan();
+        }
+    }
+
+    private void runTick() {
+        long nowNanos = loop.readNanos();
+        boolean isLeader = ledger.getStatus().isLeader();
+        if (nowNanos - lastTickNanos > PAUSE_NANOS || (isLeader && !wasLeader)) {
+            heartbeats.startGracePeriod();
+            placement.requestPlan();
+        }
+        lastTickNanos = nowNanos;
+        wasLeader = isLeader;
+        if (isLeader && ledger.getState().getEpoch() == 0) {
+            initializeLedger();
+        }
+        publisher.answerDuePolls();
+        NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();
+        failureDetector.evaluateNodes(observations);
+        placement.checkEvidence(observations);
+        repairBudget = RepairBudget.divideRates(ledger.getMap().settings(), observations.values());
+    }
+
+    private void initializeLedger() {
+        if (!isInitializing) {
+            isInitializing = true;
+            Command command = new Command.Initialize(
+                    loop.readWallClockMillis(), config.clusterId(), config.partitionBits(), config.initialSettings());
+            ledger.submitCommand(command, _ -> isInitializing = false);
+        }
+    }
+
+    private MemberFacts collectMemberFacts() {
+        return new MemberFacts(ledger.getStatus(), registrar.getRefusedEpoch(), movedBytes.getTotalBytes());
+    }
+}

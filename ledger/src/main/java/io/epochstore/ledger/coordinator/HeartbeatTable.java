@@ -1,0 +1,91 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.state.LedgerState;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** What heartbeats have told this member. Followers keep it too, so a new leader starts with all of it. */
+final class HeartbeatTable {
+    private final EventLoop loop;
+    private final NavigableMap<Integer, NodeTracker> trackers = new TreeMap<>();
+    private List<NodeInfo> trackedNodes = List.of();
+
+    // The highest reported values, which are right because a partition only grows.
+    private long[] partitionBytes = new long[LedgerState.EMPTY.map().getPartitionCount()];
+    private long[] partitionBlobCounts = new long[partitionBytes.length];
+
+    private long graceEndNanos;
+
+    HeartbeatTable(EventLoop loop) {
+        this.loop = loop;
+        startGracePeriod();
+    }
+
+    /** Calls no node silent until every node has had time to be heard. */
+    void startGracePeriod() {
+        graceEndNanos = loop.readNanos() + NodeTracker.SILENCE_NANOS;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An epoch that changes no node keeps the list.
+    void adoptMap(ClusterMap map) {
+        if (partitionBytes.length != map.getPartitionCount()) {
+            partitionBytes = new long[map.getPartitionCount()];
+            partitionBlobCounts = new long[map.getPartitionCount()];
+        }
+        if (map.nodes() == trackedNodes) {
+            return;
+        }
+        trackedNodes = map.nodes();
+        trackers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+        for (NodeInfo node : map.nodes()) {
+            if (node.state() == NodeState.RETIRED) {
+                trackers.remove(node.id());
+            } else {
+                trackers.computeIfAbsent(node.id(), _ -> new NodeTracker())
+                        .adoptIncarnation(node.incarnation(), loop.readNanos());
+            }
+        }
+    }
+
+    /** Returns false if the heartbeat is outdated or from a node that this member does not know. */
+    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat) {
+        NodeTracker tracker = trackers.get(heartbeat.nodeId());
+        if (tracker == null || !tracker.recordHeartbeat(heartbeat, loop.readNanos())) {
+            return false;
+        }
+        for (PartitionUsage usage : Objects.requireNonNullElse(heartbeat.partitionUsage(), List.<PartitionUsage>of())) {
+            int partition = usage.partition();
+            if (partition >= 0 && partition < partitionBytes.length) {
+                partitionBytes[partition] = Math.max(partitionBytes[partition], usage.byteCount());
+                partitionBlobCounts[partition] = Math.max(partitionBlobCounts[partition], usage.blobCount());
+            }
+        }
+        return true;
+    }
+
+    int getNodeCount() {
+        return trackers.size();
+    }
+
+    NavigableMap<Integer, NodeObservation> observeNodes() {
+        long nowNanos = loop.readNanos();
+        boolean canJudge = nowNanos - graceEndNanos >= 0;
+        NavigableMap<Integer, NodeObservation> nodes = new TreeMap<>();
+        trackers.forEach((nodeId, tracker) -> nodes.put(nodeId, tracker.createObservation(nowNanos, canJudge)));
+        return nodes;
+    }
+
+    ClusterObservation observeCluster() {
+        return new ClusterObservation(observeNodes(), partitionBytes.clone(), partitionBlobCounts.clone());
+    }
+}

@@ -1,0 +1,87 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.view.Traffic;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One node's heartbeats, on this member's monotonic clock. */
+final class NodeTracker {
+    /** Four missed heartbeats. */
+    static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final double NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
+
+    private long incarnation;
+    private LedgerRequest.@Nullable Heartbeat lastHeartbeat;
+    private long lastHeardNanos;
+    private long lastHealthyNanos;
+    private boolean hasHealthyHeartbeat;
+    private @Nullable NodeStatistics windowStart;
+    private long windowStartNanos;
+    private Traffic traffic = Traffic.NONE;
+
+    /** A registration is a sign of life, so silence counts from when this member learns of it. */
+    void adoptIncarnation(long newIncarnation, long nowNanos) {
+        if (newIncarnation > incarnation) {
+            incarnation = newIncarnation;
+            lastHeardNanos = nowNanos;
+            lastHealthyNanos = nowNanos;
+            hasHealthyHeartbeat = false;
+            windowStart = null;
+        }
+    }
+
+    /** Returns false if the heartbeat is from an earlier incarnation, or was overtaken by one of a later epoch. */
+    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
+        if (heartbeat.incarnation() != incarnation
+                || (lastHeartbeat != null && heartbeat.epoch() < lastHeartbeat.epoch())) {
+            return false;
+        }
+        lastHeartbeat = heartbeat;
+        lastHeardNanos = nowNanos;
+        if (heartbeat.isDiskHealthy()) {
+            lastHealthyNanos = nowNanos;
+            hasHealthyHeartbeat = true;
+        }
+        updateTraffic(heartbeat.statistics(), nowNanos);
+        return true;
+    }
+
+    private void updateTraffic(NodeStatistics end, long nowNanos) {
+        NodeStatistics start = windowStart;
+        if (start != null) {
+            if (nowNanos - windowStartNanos < RATE_WINDOW_NANOS) {
+                return;
+            }
+            double seconds = (nowNanos - windowStartNanos) / NANOS_PER_SECOND;
+            ToLongFunction<ToLongFunction<NodeStatistics>> rate =
+                    counter -> Math.round(Math.max(0, counter.applyAsLong(end) - counter.applyAsLong(start)) / seconds);
+            traffic = new Traffic(
+                    rate.applyAsLong(NodeStatistics::readCount),
+                    rate.applyAsLong(NodeStatistics::readBytes),
+                    rate.applyAsLong(NodeStatistics::writeCount),
+                    rate.applyAsLong(NodeStatistics::writeBytes),
+                    rate.applyAsLong(NodeStatistics::movedBytes),
+                    end.readP99Micros(),
+                    end.writeP99Micros());
+        }
+        windowStart = end;
+        windowStartNanos = nowNanos;
+    }
+
+    /** {@code canJudge} is false while the silence may be this member's own fault. */
+    NodeObservation createObservation(long nowNanos, boolean canJudge) {
+        boolean isRecent = nowNanos - lastHealthyNanos < SILENCE_NANOS;
+        return new NodeObservation(
+                lastHeartbeat,
+                nowNanos - lastHeardNanos,
+                isRecent && hasHealthyHeartbeat,
+                !isRecent && canJudge,
+                isRecent ? traffic : Traffic.NONE);
+    }
+}

@@ -1,0 +1,106 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.Plan;
+import io.epochstore.ledger.planner.Planner;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.status.OperationProgress;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.TimeUnit;
+
+/** On the leader, runs the planner off the loop whenever its input changes, and commits moves and completions. */
+final class PlacementDriver {
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** What one run of the planner asks for. */
+    private record Decision(List<Command> commands, boolean isWaitingForGate) {}
+
+    private final EventLoop loop;
+    private final LocalLedger ledger;
+    private final HeartbeatTable heartbeats;
+    private final BatchTrigger trigger;
+    private boolean isWaitingForGate;
+    private BitSet liveness = new BitSet();
+
+    PlacementDriver(EventLoop loop, LocalLedger ledger, HeartbeatTable heartbeats) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.heartbeats = heartbeats;
+        trigger = new BatchTrigger(loop, 0, MIN_INTERVAL_NANOS, this::startPlan);
+    }
+
+    void requestPlan() {
+        trigger.requestRun();
+    }
+
+    /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate. */
+    void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
+        BitSet newLiveness = new BitSet();
+        observations.forEach((nodeId, observed) -> {
+            newLiveness.set(2 * nodeId, observed.isResponsive());
+            newLiveness.set(2 * nodeId + 1, observed.isSilent());
+        });
+        if (isWaitingForGate || !newLiveness.equals(liveness)) {
+            requestPlan();
+        }
+        liveness = newLiveness;
+    }
+
+    private boolean startPlan(Runnable onFinished) {
+        if (!ledger.isLeader()) {
+            return false;
+        }
+        LedgerState state = ledger.getState();
+        ClusterObservation observation = heartbeats.observeCluster();
+        long timeMillis = loop.readWallClockMillis();
+        long seed = loop.getRandom().nextLong();
+        loop.offload(() -> decideCommands(state, observation, timeMillis, seed), decision -> {
+            isWaitingForGate = decision.isWaitingForGate();
+            submitCommands(decision.commands().iterator(), onFinished);
+        });
+        return true;
+    }
+
+    private void submitCommands(Iterator<Command> commands, Runnable onFinished) {
+        if (commands.hasNext()) {
+            ledger.submitCommand(commands.next(), _ -> submitCommands(commands, onFinished));
+        } else {
+            onFinished.run();
+        }
+    }
+
+    private static Decision decideCommands(
+            LedgerState state, ClusterObservation observation, long timeMillis, long seed) {
+        if (!state.map().hasPlacement()) {
+            List<Integer> nodeIds = Planner.placePartitions(state, observation, seed);
+            if (!nodeIds.isEmpty()) {
+                return new Decision(List.of(new Command.PlacePartitions(timeMillis, nodeIds)), false);
+            }
+        }
+        Plan plan = Planner.planMoves(state, observation, seed);
+        List<Command> commands = plan.moves().isEmpty()
+                ? listCompletions(state, observation, timeMillis)
+                : List.of(new Command.ApplyMoves(timeMillis, plan.moves(), observation.collectAdoptedEpochs()));
+        return new Decision(commands, plan.isWaitingForGate());
+    }
+
+    private static List<Command> listCompletions(LedgerState state, ClusterObservation observation, long timeMillis) {
+        List<Operation> operations = state.listActiveOperations();
+        if (operations.isEmpty()) {
+            return List.of();
+        }
+        Layout layout = new Layout(state, observation);
+        return operations.stream()
+                .filter(operation -> new OperationProgress(state, observation, layout, operation).isComplete())
+                .<Command>map(operation -> new Command.CompleteOperation(timeMillis, operation.id()))
+                .toList();
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.log.LogStatus;
+import io.epochstore.ledger.log.SubmitResult;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.Registration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Batches registrations (P1), so that a fleet that starts at once takes a few epochs. */
+final class Registrar {
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Longer than a node waits between two attempts. */
+    private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final int MAX_BATCH_SIZE = 256;
+    private static final int MAX_WAITING = 8192;
+
+    /** A registration and its sender. */
+    private record Waiter(LedgerRequest.Register request, Consumer<Response> responder) {}
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalLedger ledger;
+    private final MovedBytesRecorder movedBytes;
+    private final BatchTrigger trigger;
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
+    private long refusedEpoch;
+    private long refusalNanos;
+
+    Registrar(EventLoop loop, Transport transport, LocalLedger ledger, MovedBytesRecorder movedBytes) {
+        this.loop = loop;
+        this.transport = transport;
+        this.ledger = ledger;
+        this.movedBytes = movedBytes;
+        trigger = new BatchTrigger(loop, GATHER_NANOS, MIN_INTERVAL_NANOS, this::submitBatch);
+    }
+
+    /** Returns the stored epoch of a node that lately registered from beyond the ledger's history, or 0. */
+    long getRefusedEpoch() {
+        return loop.readNanos() - refusalNanos < REFUSAL_MEMORY_NANOS ? refusedEpoch : 0;
+    }
+
+    void handleRegister(LedgerRequest.Register request, Consumer<Response> responder) {
+        if (!ledger.isLeader()) {
+            responder.accept(createNotLeader());
+            return;
+        }
+        Response.Failure refusal = Registration.findRefusal(ledger.getState(), request);
+        if (refusal != null) {
+            if (refusal.code() == ErrorCode.UNAVAILABLE) {
+                refusedEpoch = request.storedEpoch();
+                refusalNanos = loop.readNanos();
+            }
+            responder.accept(refusal);
+            return;
+        }
+        Endpoint endpoint = request.profile().endpoint();
+        NodeInfo old = ledger.getMap().findNode(endpoint.name());
+        if (old == null || old.state() == NodeState.RETIRED || old.endpoint().equals(endpoint)) {
+            addWaiter(new Waiter(request, responder));
+        } else {
+            checkOldProcess(old, new Waiter(request, responder));
+        }
+    }
+
+    /** A node may move to another address, but not while the process at its old address still serves. */
+    private void checkOldProcess(NodeInfo old, Waiter waiter) {
+        transport.sendRequest(old.endpoint(), Lane.INTERACTIVE, new Request.Ping(), PING_TIMEOUT_NANOS, response -> {
+            if (response instanceof Response.Pong pong && pong.incarnation() == old.incarnation()) {
+                String message = "another process with this name is running at " + old.endpoint();
+                waiter.responder().accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, message));
+            } else {
+                addWaiter(waiter);
+            }
+        });
+    }
+
+    private void addWaiter(Waiter waiter) {
+        if (waiters.size() >= MAX_WAITING) {
+            waiter.responder().accept(new Response.Failure(ErrorCode.OVERLOADED, MAX_WAITING + " registrations wait"));
+            return;
+        }
+        waiters.add(waiter);
+        trigger.requestRun();
+    }
+
+    private boolean submitBatch(Runnable onFinished) {
+        List<Waiter> batch = new ArrayList<>();
+        while (!waiters.isEmpty() && batch.size() < MAX_BATCH_SIZE) {
+            batch.add(waiters.remove());
+        }
+        if (batch.isEmpty()) {
+            return false;
+        }
+        if (!waiters.isEmpty()) {
+            trigger.requestRun();
+        }
+        // The next heartbeats of these nodes overwrite their counters.
+        movedBytes.recordCounters();
+        List<LedgerRequest.Register> requests =
+                batch.stream().map(Waiter::request).toList();
+        ledger.submitCommand(new Command.RegisterNodes(loop.readWallClockMillis(), requests), result -> {
+            for (int index = 0; index < batch.size(); index++) {
+                batch.get(index).responder().accept(getResponse(result, index));
+            }
+            onFinished.run();
+        });
+        return true;
+    }
+
+    private Response getResponse(SubmitResult result, int index) {
+        return result instanceof SubmitResult.Committed(Outcome.Registrations(List<Response> responses))
+                ? responses.get(index)
+                : createNotLeader();
+    }
+
+    private Response createNotLeader() {
+        LogStatus status = ledger.getStatus();
+        String leaderName = Objects.requireNonNullElse(status.leaderName(), "unknown");
+        return new Response.Failure(
+                ErrorCode.NOT_LEADER,
+                "%s cannot commit a registration; leader=%s".formatted(status.memberName(), leaderName));
+    }
+}

@@ -1,0 +1,76 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.ReportFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Commits sync reports (P7) at most twice a second, since every epoch costs each writing client a retry. */
+final class ReportBatcher {
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Bounds the log entry and the map delta. Nodes repeat the reports that a batch leaves out. */
+    private static final int MAX_BATCH_REPORTS = 65_536;
+
+    /** The highest reported epoch of each partition. */
+    private record Pending(long incarnation, NavigableMap<Integer, Long> epochsByPartition) {}
+
+    private final EventLoop loop;
+    private final LocalLedger ledger;
+    private final BatchTrigger trigger;
+    private final NavigableMap<Integer, Pending> pendingByNodeId = new TreeMap<>();
+
+    ReportBatcher(EventLoop loop, LocalLedger ledger) {
+        this.loop = loop;
+        this.ledger = ledger;
+        trigger = new BatchTrigger(loop, GATHER_NANOS, MIN_INTERVAL_NANOS, this::submitBatch);
+    }
+
+    void addReports(LedgerRequest.Heartbeat heartbeat) {
+        if (heartbeat.reports().isEmpty()) {
+            return;
+        }
+        Pending pending = pendingByNodeId.get(heartbeat.nodeId());
+        if (pending == null || pending.incarnation() != heartbeat.incarnation()) {
+            pending = new Pending(heartbeat.incarnation(), new TreeMap<>());
+            pendingByNodeId.put(heartbeat.nodeId(), pending);
+        }
+        for (LedgerRequest.SyncReport report : heartbeat.reports()) {
+            pending.epochsByPartition().merge(report.partition(), report.epoch(), Math::max);
+        }
+        trigger.requestRun();
+    }
+
+    private boolean submitBatch(Runnable onFinished) {
+        List<Command.NodeReports> batch = new ArrayList<>();
+        int reportCount = 0;
+        while (!pendingByNodeId.isEmpty() && reportCount < MAX_BATCH_REPORTS) {
+            Map.Entry<Integer, Pending> entry = pendingByNodeId.pollFirstEntry();
+            int nodeId = entry.getKey();
+            long incarnation = entry.getValue().incarnation();
+            List<LedgerRequest.SyncReport> reports = entry.getValue().epochsByPartition().entrySet().stream()
+                    .map(report -> new LedgerRequest.SyncReport(report.getKey(), report.getValue()))
+                    .filter(report -> ReportFilter.isAcceptable(ledger.getMap(), nodeId, incarnation, report))
+                    .toList();
+            if (!reports.isEmpty()) {
+                batch.add(new Command.NodeReports(nodeId, incarnation, reports));
+                reportCount += reports.size();
+            }
+        }
+        if (batch.isEmpty()) {
+            return false;
+        }
+        if (!pendingByNodeId.isEmpty()) {
+            trigger.requestRun();
+        }
+        ledger.submitCommand(new Command.ApplyReports(loop.readWallClockMillis(), batch), _ -> onFinished.run());
+        return true;
+    }
+}

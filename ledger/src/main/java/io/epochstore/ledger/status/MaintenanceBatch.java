@@ -1,0 +1,63 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.state.SafetyCheck;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/** Selects nodes whose joint maintenance P8 would admit, going by heartbeats. The request itself is checked again. */
+final class MaintenanceBatch {
+    private MaintenanceBatch() {}
+
+    /** Goes rack by rack, since the nodes of one rack share no partition, and starts with the largest. */
+    static List<Integer> selectNodeIds(
+            ClusterMap map, ClusterObservation observation, Set<String> candidateNames, int maxCount) {
+        Map<String, List<Integer>> candidatesByRack = new TreeMap<>();
+        for (NodeInfo node : map.nodes()) {
+            if (node.state() == NodeState.ACTIVE
+                    && (candidateNames.isEmpty() || candidateNames.contains(node.name()))) {
+                candidatesByRack
+                        .computeIfAbsent(node.profile().rack(), _ -> new ArrayList<>())
+                        .add(node.id());
+            }
+        }
+        Map<Integer, List<Assignment>> assignmentsByNodeId = new HashMap<>();
+        for (Assignment assignment : map.assignments()) {
+            for (int nodeId : assignment.listNamedNodeIds()) {
+                assignmentsByNodeId
+                        .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                        .add(assignment);
+            }
+        }
+        BitSet servingIds = new BitSet();
+        map.nodes().forEach(node -> servingIds.set(node.id(), node.isLive() && observation.isResponsive(node.id())));
+
+        List<Integer> candidateIds = candidatesByRack.values().stream()
+                .sorted(Comparator.comparingInt(rack -> -rack.size()))
+                .flatMap(List::stream)
+                .toList();
+        List<Integer> selectedIds = new ArrayList<>();
+        for (int candidateId : candidateIds) {
+            IntPredicate remains = id -> id != candidateId && servingIds.get(id);
+            if (selectedIds.size() < maxCount
+                    && assignmentsByNodeId.getOrDefault(candidateId, List.of()).stream()
+                            .allMatch(assignment ->
+                                    SafetyCheck.countHolders(assignment, remains) >= SafetyCheck.MIN_LIVE_COPIES)) {
+                selectedIds.add(candidateId);
+                servingIds.clear(candidateId);
+            }
+        }
+        return selectedIds;
+    }
+}

@@ -1,0 +1,181 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.state.Blocker;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.MassFailure;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.SafetyCheck;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** What remains of an active operation and what holds it up, derived from the state and the heartbeats. */
+public final class OperationProgress {
+    private final LedgerState state;
+    private final ClusterMap map;
+    private final ClusterObservation observation;
+    private final Layout layout;
+    private final Operation operation;
+    private final BitSet nodeIds = new BitSet();
+    private final List<Integer> pendingPartitions = new ArrayList<>();
+    private long copyBytes;
+
+    /** The partitions that added nodes still lack, and for which the planner has not chosen a donor yet. */
+    private int deficitCount;
+
+    public OperationProgress(LedgerState state, ClusterObservation observation, Layout layout, Operation operation) {
+        this.state = state;
+        this.map = state.map();
+        this.observation = observation;
+        this.layout = layout;
+        this.operation = operation;
+        operation.nodeIds().stream().filter(id -> map.findNode(id) != null).forEach(nodeIds::set);
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            if (isPending(partition)) {
+                pendingPartitions.add(partition);
+                copyBytes += countMissingCopies(partition) * observation.partitionBytes()[partition];
+            }
+        }
+        if (operation.getType() == OperationType.ADD) {
+            deficitCount = nodeIds.stream()
+                    .filter(id -> !layout.isBalanced(id))
+                    .map(id -> (int) Math.max(0, Math.round(-layout.getSurplus(id))))
+                    .sum();
+        }
+    }
+
+    /** Whether the operation is done, given that the planner has no move for this state. */
+    public boolean isComplete() {
+        if (!pendingPartitions.isEmpty()) {
+            return false;
+        }
+        if (!isFilling()) {
+            return true;
+        }
+        return map.hasPlacement() && listAbsentNodes().isEmpty() && (deficitCount == 0 || isBalanceFinal());
+    }
+
+    int getPartitionsLeft() {
+        return pendingPartitions.size() + deficitCount;
+    }
+
+    long getBytesLeft() {
+        return copyBytes + deficitCount * observation.getMeanPartitionBytes();
+    }
+
+    List<Blocker> listBlockers() {
+        StallAnalysis analysis = new StallAnalysis(state, observation, layout);
+        if (isFilling()) {
+            analysis.checkReceivers(listAbsentNodes(), deficitCount > 0);
+        }
+        analysis.checkPartitions(pendingPartitions, operation.getType());
+        return analysis.listBlockers();
+    }
+
+    private boolean isFilling() {
+        return operation.getType() == OperationType.ADD || operation.getType() == OperationType.RESUME;
+    }
+
+    private List<Integer> listAbsentNodes() {
+        return nodeIds.stream()
+                .filter(id -> !map.getNode(id).isLive() || !observation.isResponsive(id))
+                .boxed()
+                .toList();
+    }
+
+    /** Whether no partition is about to become movable, so that the remaining deficit is due to racks or space. */
+    private boolean isBalanceFinal() {
+        return !MassFailure.isPresent(map)
+                && map.assignments().stream().noneMatch(assignment -> !assignment.isSettled() && canSettle(assignment))
+                && map.nodes().stream()
+                        .filter(node -> node.state() == NodeState.ACTIVE && node.isLive())
+                        .allMatch(node -> observation.isResponsive(node.id()));
+    }
+
+    private boolean isPending(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        List<Integer> namedIds = assignment.listNamedNodeIds();
+        return switch (operation.getType()) {
+            case ADD, RESUME ->
+                isPendingSlot(partition, 0) || isPendingSlot(partition, 1) || isPendingSlot(partition, 2);
+            case DRAIN, RETIRE ->
+                containsOwnNode(namedIds)
+                        || containsOwnNode(
+                                state.partitionRecords().get(partition).homeIds());
+            case MAINTENANCE ->
+                containsOwnNode(namedIds)
+                        && namedIds.stream().filter(nodeIds::get).anyMatch(id -> !hasStopEvidence(assignment, id));
+            case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
+        };
+    }
+
+    private boolean containsOwnNode(List<Integer> candidateIds) {
+        for (int candidateId : candidateIds) {
+            if (nodeIds.get(candidateId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasStopEvidence(Assignment assignment, int nodeId) {
+        return SafetyCheck.hasStopEvidence(
+                map, assignment, map.getNode(nodeId).stopRequestEpoch(), observation::isResponsive);
+    }
+
+    private boolean awaitsDeclaredLoss(int partition) {
+        return map.getAssignment(partition).previous().stream()
+                        .anyMatch(set -> set.isLossDeclared() && containsOwnNode(set.listNodeIds()))
+                || operation.request().digests().stream().anyMatch(digest -> map.getPartition(digest) == partition);
+    }
+
+    /** Whether one of the operation's nodes has yet to take the slot, or to catch up in it. */
+    private boolean isPendingSlot(int partition, int slot) {
+        Assignment assignment = map.getAssignment(partition);
+        int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
+        if (nodeIds.get(layout.findRestorableOrigin(partition, slot))) {
+            return true;
+        }
+        if (!nodeIds.get(homeId)) {
+            return false;
+        }
+        if (assignment.current().getNodeId(slot) != homeId) {
+            return true;
+        }
+        // Sets that other operations supersede later, or that wait for another node to return, do not hold this one up.
+        NodeInfo home = map.getNode(homeId);
+        return assignment.previous().stream()
+                .filter(set ->
+                        !set.contains(homeId) || set.endEpoch() <= operation.epoch() || home.hasRestartedSince(set))
+                .anyMatch(set -> canSettle(assignment) || assignment.getSyncedEpoch(homeId) < set.endEpoch());
+    }
+
+    private boolean canSettle(Assignment assignment) {
+        return assignment.deferredNodeIds().isEmpty()
+                && assignment.current().listNodeIds().stream()
+                        .allMatch(id -> map.getNode(id).isLive());
+    }
+
+    private int countMissingCopies(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        int count = 0;
+        for (int slot = 0; slot < ReplicaSet.SIZE && operation.getType() != OperationType.MAINTENANCE; slot++) {
+            int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
+            boolean isChangingHome =
+                    isFilling() ? nodeIds.get(layout.findRestorableOrigin(partition, slot)) : nodeIds.get(homeId);
+            if (isChangingHome
+                    || Layout.isIncoming(assignment, assignment.current().getNodeId(slot))) {
+                count++;
+            }
+        }
+        return count;
+    }
+}

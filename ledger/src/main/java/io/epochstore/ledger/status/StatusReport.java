@@ -1,0 +1,205 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.state.Blocker;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.SafetyCheck;
+import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.HealthCheck;
+import io.epochstore.ledger.view.NodeView;
+import io.epochstore.ledger.view.OperationView;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Builds the operator's views from one state and one observation. It visits every partition, so it runs off the loop. */
+public final class StatusReport {
+    private final LedgerState state;
+    private final ClusterMap map;
+    private final ClusterObservation observation;
+    private final Layout layout;
+    private final Map<Long, Long> totalBytesByOperationId;
+
+    public StatusReport(LedgerState state, ClusterObservation observation, Map<Long, Long> totalBytesByOperationId) {
+        this.state = state;
+        this.map = state.map();
+        this.observation = observation;
+        this.layout = new Layout(state, observation);
+        this.totalBytesByOperationId = totalBytesByOperationId;
+    }
+
+    public ClusterView describeCluster(MemberFacts member) {
+        List<ClusterView.Redundancy> redundancy = countRedundancy();
+        List<OperationView> operations = state.listActiveOperations().stream()
+                .map(this::describeOperation)
+                .toList();
+        List<HealthCheck> checks = new HealthChecks(state, observation).listChecks(member, redundancy, operations);
+        NavigableMap<NodeState, Integer> nodesByState = new TreeMap<>();
+        NavigableMap<NodeHealth, Integer> nodesByHealth = new TreeMap<>();
+        long usedBytes = 0;
+        long freeBytes = 0;
+        for (NodeInfo node : listNewestNodes()) {
+            nodesByState.merge(node.state(), 1, Integer::sum);
+            if (node.state() != NodeState.RETIRED) {
+                nodesByHealth.merge(node.health(), 1, Integer::sum);
+                NodeStatistics statistics = observation.getNode(node.id()).getStatistics();
+                usedBytes += state.isLost(node) ? 0 : statistics.usedBytes();
+                freeBytes += state.canBeHome(node) ? statistics.freeBytes() : 0;
+            }
+        }
+        return new ClusterView(
+                map.clusterId(),
+                member.status().isCaughtUp() ? map.epoch() : null,
+                checks.isEmpty() ? HealthCheck.Severity.OK : checks.getFirst().severity(),
+                checks,
+                map.getPartitionCount(),
+                (int) map.assignments().stream()
+                        .filter(assignment -> !assignment.isSettled())
+                        .count(),
+                redundancy.stream()
+                        .filter(level -> level.partitionCount() > 0)
+                        .mapToInt(ClusterView.Redundancy::liveCopies)
+                        .min()
+                        .orElse(0),
+                redundancy,
+                nodesByState,
+                nodesByHealth,
+                Arrays.stream(observation.partitionBlobCounts()).sum(),
+                usedBytes,
+                freeBytes,
+                member.movedBytes(),
+                observation.sumTraffic(),
+                operations);
+    }
+
+    private List<ClusterView.Redundancy> countRedundancy() {
+        int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
+        long[] blobCounts = new long[ReplicaSet.SIZE + 1];
+        long[] byteCounts = new long[ReplicaSet.SIZE + 1];
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            int copies = Math.min(ReplicaSet.SIZE, map.countLiveCopies(map.getAssignment(partition)));
+            partitionCounts[copies]++;
+            blobCounts[copies] += observation.partitionBlobCounts()[partition];
+            byteCounts[copies] += observation.partitionBytes()[partition];
+        }
+        return IntStream.rangeClosed(0, ReplicaSet.SIZE)
+                .mapToObj(copies -> new ClusterView.Redundancy(
+                        copies, partitionCounts[copies], blobCounts[copies], byteCounts[copies]))
+                .toList();
+    }
+
+    public List<NodeView> listNodes() {
+        int[] memberCounts = new int[state.lastNodeId() + 1];
+        map.assignments()
+                .forEach(assignment -> assignment.current().listNodeIds().forEach(id -> memberCounts[id]++));
+        Map<Integer, List<Integer>> accusers = NodeObservation.collectAccusers(observation.nodes());
+        Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, observation::isResponsive);
+        return listNewestNodes().stream()
+                .map(node -> describeNode(
+                        node,
+                        listNames(accusers.getOrDefault(node.id(), List.of())),
+                        safeIds.contains(node.id()),
+                        memberCounts[node.id()]))
+                .toList();
+    }
+
+    private NodeView describeNode(NodeInfo node, List<String> accuserNames, boolean isSafeToStop, int partitionCount) {
+        NodeObservation observed = observation.getNode(node.id());
+        LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
+        NodeStatistics statistics = observed.getStatistics();
+        NodeProfile profile = node.profile();
+        return new NodeView(
+                node.id(),
+                node.name(),
+                profile.rack(),
+                profile.host(),
+                node.endpoint().host() + ":" + node.endpoint().port(),
+                profile.httpUrl(),
+                node.state(),
+                node.health(),
+                node.incarnation(),
+                !accuserNames.isEmpty(),
+                accuserNames,
+                isSafeToStop,
+                heartbeat == null || heartbeat.isDiskHealthy(),
+                heartbeat == null ? null : heartbeat.epoch(),
+                heartbeat == null ? null : TimeUnit.NANOSECONDS.toMillis(observed.heartbeatAgeNanos()),
+                partitionCount,
+                (int) Math.round(layout.getTargetLoad(node.id())),
+                statistics.backfillPartitionCount(),
+                statistics.blobCount(),
+                statistics.damagedBlobCount(),
+                statistics.usedBytes(),
+                statistics.freeBytes(),
+                profile.capacityBytes(),
+                observed.traffic());
+    }
+
+    /** Omits a retired node whose name has been reused. */
+    private List<NodeInfo> listNewestNodes() {
+        Map<String, NodeInfo> nodesByName = new LinkedHashMap<>();
+        map.nodes().forEach(node -> nodesByName.put(node.name(), node));
+        return List.copyOf(nodesByName.values());
+    }
+
+    public List<OperationView> listOperations() {
+        return state.operations().descendingMap().values().stream()
+                .map(this::describeOperation)
+                .toList();
+    }
+
+    public OperationView describeOperation(Operation operation) {
+        OperationProgress progress =
+                operation.isActive() ? new OperationProgress(state, observation, layout, operation) : null;
+        List<Blocker> blockers = progress == null ? operation.blockers() : progress.listBlockers();
+        long bytesLeft = progress == null ? 0 : progress.getBytesLeft();
+        long bytesPerSecond = bytesLeft == 0 ? 0 : observation.sumTraffic().movedBytesPerSecond();
+        OperationRequest request = operation.request();
+        return new OperationView(
+                operation.id(),
+                request.type(),
+                progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state(),
+                request.nodeNames(),
+                request.digests(),
+                request.operator(),
+                request.reason(),
+                operation.epoch(),
+                operation.startTimeMillis(),
+                progress == null ? operation.endTimeMillis() : null,
+                blockers,
+                operation.affectedPartitionCount(),
+                progress == null ? 0 : progress.getPartitionsLeft(),
+                Math.max(bytesLeft, totalBytesByOperationId.getOrDefault(operation.id(), 0L)),
+                bytesLeft,
+                bytesPerSecond,
+                bytesPerSecond == 0 ? null : Math.ceilDiv(bytesLeft, bytesPerSecond));
+    }
+
+    public List<String> selectMaintenanceBatch(List<String> candidateNames, int maxCount) {
+        return listNames(MaintenanceBatch.selectNodeIds(map, observation, new HashSet<>(candidateNames), maxCount));
+    }
+
+    private List<String> listNames(List<Integer> nodeIds) {
+        return nodeIds.stream().map(id -> map.getNode(id).name()).toList();
+    }
+}
