@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.EventExecutor;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * One request and its response. A handler may read the request, set headers and call a {@code send} method on any one
@@ -31,8 +34,6 @@ import org.slf4j.LoggerFactory;
  * as it does when the client disconnects, sending has no effect.
  */
 public final class HttpExchange {
-    private record ErrorBody(String code, String message) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
     private static final byte[] NO_BYTES = new byte[0];
 
@@ -152,7 +153,13 @@ public final class HttpExchange {
 
     /** Sends {@code {"code", "message"}}, or aborts the connection if a streamed response has begun. */
     public void sendError(HttpResponseStatus status, String code, String message) {
-        sendJson(status, new ErrorBody(code, message));
+        // Without the object mapper, whose first use would stall the loop just when the first requests fail.
+        StringBuilder json = new StringBuilder("{\"code\":\"").append(code).append("\",\"message\":\"");
+        JsonStringEncoder.getInstance().quoteAsString(message, json);
+        sendBytes(
+                status,
+                HttpHeaderValues.APPLICATION_JSON,
+                json.append("\"}").toString().getBytes(StandardCharsets.UTF_8));
     }
 
     /** Sends the error of an {@link HttpException}. Logs any other {@code failure} and sends 500. */
@@ -213,6 +220,10 @@ public final class HttpExchange {
         } else {
             completionListeners.add(listener);
         }
+    }
+
+    EventExecutor getLoop() {
+        return connection.getLoop();
     }
 
     HttpRequest getRequest() {

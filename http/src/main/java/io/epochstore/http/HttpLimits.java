@@ -13,6 +13,9 @@ import java.time.Duration;
 public record HttpLimits(int maxConnectionCount, long maxAggregatedBytes, Duration timeout) {
     public static final HttpLimits DEFAULTS = new HttpLimits(8192, 32 << 20, Duration.ofSeconds(60));
 
+    /** The most bytes of one read from a socket, and of one call of {@link BodyConsumer#acceptContent}. */
+    public static final int MAX_READ_BYTES = 256 << 10;
+
     static final int MIN_PROGRESS_BYTES = 64 << 10;
     static final int MAX_REQUEST_LINE_BYTES = 4 << 10;
     static final int MAX_HEADER_BYTES = 8 << 10;

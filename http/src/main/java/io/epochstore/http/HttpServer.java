@@ -26,7 +26,6 @@ public final class HttpServer implements AutoCloseable {
     /** A loop, and the routes that serve the connections on it. */
     public record Worker(EventLoop loop, Router router) {}
 
-    private static final int MAX_READ_BYTES = 256 << 10;
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final @Nullable SslContext sslContext;
@@ -93,14 +92,15 @@ public final class HttpServer implements AutoCloseable {
         nextWorkerIndex = (workerIndex + 1) % workers.size();
         Worker worker = workers.get(workerIndex);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, MAX_READ_BYTES));
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.MAX_READ_BYTES));
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_READ_BYTES);
+                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES);
         channel.pipeline()
                 .addLast(
                         new HttpRequestDecoder(decoderConfig),

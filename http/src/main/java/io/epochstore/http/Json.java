@@ -31,6 +31,9 @@ public final class Json {
         try {
             value = reader.forType(type).readValue(body);
         } catch (JacksonException e) {
+            if (e.getCause() instanceof HttpException refusal) {
+                throw refusal;
+            }
             throw HttpException.createInvalidRequest("invalid JSON body: " + e.getOriginalMessage());
         }
         if (value == null) {

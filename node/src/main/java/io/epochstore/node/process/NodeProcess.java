@@ -1,22 +1,178 @@
 package io.epochstore.node.process;
 
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.net.ListenPolicy;
+import io.epochstore.net.NettyDatagramTransport;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.NettyTransport;
+import io.epochstore.net.RpcServer;
+import io.epochstore.net.ServerConfig;
+import io.epochstore.net.security.Credentials;
+import io.epochstore.node.NodeConfig;
+import io.epochstore.node.gateway.Gateway;
+import io.epochstore.node.gateway.GatewayConfig;
+import io.epochstore.store.LocalStore;
+import io.epochstore.store.StoreOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A storage node with its disk, sockets and threads. Several can share one JVM. */
+/**
+ * A storage node with its disk, sockets and threads. Several can share one JVM. An uncaught exception on any of its loops
+ * stops the replica at once, since its state can no longer be trusted.
+ */
 public final class NodeProcess implements AutoCloseable {
-    private NodeProcess() {}
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final String STORE_DIRECTORY = "store";
+    private static final String SPOOL_DIRECTORY = "spool";
 
-    /** Opens the data directory and returns once the ports are open. */
+    private final NodeProcessConfig config;
+    private final NettyEventLoop loop;
+
+    /** Closed in reverse order of creation: the gateway first, while the replica still serves its requests. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private final CountDownLatch termination = new CountDownLatch(1);
+    private final AtomicReference<@Nullable String> fatalError = new AtomicReference<>();
+    private @Nullable NodeProfile profile;
+
+    private NodeProcess(NodeProcessConfig config) {
+        this.config = config;
+        loop = new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException);
+        resources.push(loop);
+    }
+
+    /**
+     * Recovers the data directory and returns once the ports are open. Registration with the ledger follows in the
+     * background.
+     *
+     * @throws IOException if the directory or a port cannot be used
+     * @throws IllegalArgumentException if the listen address is not permitted
+     */
     public static NodeProcess start(NodeProcessConfig config) throws IOException {
-        return new NodeProcess();
+        NodeProcess process = new NodeProcess(config);
+        try {
+            process.startComponents();
+            return process;
+        } catch (IOException | RuntimeException e) {
+            process.close();
+            if (e instanceof UncheckedIOException unchecked) {
+                throw new IOException(unchecked.getMessage(), unchecked);
+            }
+            throw e;
+        }
+    }
+
+    /** Returns what the node registers, which includes the ports that it has bound. */
+    public NodeProfile getProfile() {
+        return Objects.requireNonNull(profile);
     }
 
     /** Blocks until the node has stopped. Returns the fatal error, or nothing after {@link #close}. */
     public Optional<String> awaitTermination() throws InterruptedException {
-        return Optional.empty();
+        termination.await();
+        return Optional.ofNullable(fatalError.get());
     }
 
+    /** Lets the HTTP requests in progress finish, and closes the store. After a fatal error it does not wait for either. */
     @Override
-    public void close() {}
+    public void close() {
+        if (fatalError.get() == null) {
+            closeResources();
+        } else {
+            Thread.ofPlatform().name(config.name() + "-shutdown").daemon().start(this::closeResources);
+        }
+        termination.countDown();
+    }
+
+    private void startComponents() throws IOException {
+        Credentials credentials = config.credentials();
+        var httpAddress = ListenPolicy.resolveAddress(
+                config.listenHost(), config.httpPort(), credentials, config.isInsecureAllowed());
+
+        // First, because it locks the data directory.
+        LocalStore store = addResource(
+                LocalStore.open(config.dataDirectory().resolve(STORE_DIRECTORY), loop, createStoreOptions()));
+        ReplicaHost replica = new ReplicaHost(loop, store.getStore());
+        RpcServer rpcServer = addResource(RpcServer.start(loop, createServerConfig(config.rpcPort()), replica));
+        var datagrams = addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));
+        Endpoint endpoint = new Endpoint(config.name(), config.advertisedHost(), rpcServer.getPort());
+
+        var gatewayConfig = new GatewayConfig(
+                config.clusterId(),
+                endpoint,
+                httpAddress,
+                config.dataDirectory().resolve(SPOOL_DIRECTORY),
+                config.gatewayThreadCount(),
+                credentials);
+        Gateway gateway = addResource(new Gateway(gatewayConfig, replica, this::handleUncaughtException));
+
+        long capacityBytes = config.capacityBytes() > 0
+                ? config.capacityBytes()
+                : config.dataDirectory().toFile().getTotalSpace();
+        profile = new NodeProfile(endpoint, gateway.getUrl(), config.rack(), config.host(), capacityBytes);
+        replica.startNode(
+                new NodeConfig(config.clusterId(), profile, config.ledgerSeeds()),
+                new NettyTransport(
+                        loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials()),
+                datagrams,
+                gateway::adoptMap,
+                this::stopAfterFatalError);
+        LOG.info(
+                "storage node started: endpoint={} httpUrl={} dataDirectory={}",
+                endpoint,
+                gateway.getUrl(),
+                config.dataDirectory());
+    }
+
+    private StoreOptions createStoreOptions() {
+        StoreOptions options = StoreOptions.createDefault(config.clusterId(), config.name());
+        return config.capacityBytes() > 0 ? options.withCapacityBytes(config.capacityBytes()) : options;
+    }
+
+    private ServerConfig createServerConfig(int port) {
+        return new ServerConfig(
+                config.clusterId(),
+                config.name(),
+                config.listenHost(),
+                port,
+                config.credentials(),
+                config.isInsecureAllowed());
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private synchronized void closeResources() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("shutdown of node={} was not clean", config.name(), e);
+            }
+        }
+    }
+
+    private void handleUncaughtException(Throwable exception) {
+        LOG.error("uncaught exception on thread={}", Thread.currentThread().getName(), exception);
+        stopAfterFatalError("internal error: " + exception);
+    }
+
+    private void stopAfterFatalError(String message) {
+        if (fatalError.compareAndSet(null, "node %s stopped: %s".formatted(config.name(), message))) {
+            loop.close();
+            termination.countDown();
+        }
+    }
 }

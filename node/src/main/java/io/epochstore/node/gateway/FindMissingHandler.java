@@ -1,0 +1,64 @@
+package io.epochstore.node.gateway;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.ProtocolClient;
+import io.epochstore.core.Digest;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.http.HttpException;
+import io.epochstore.http.HttpExchange;
+import io.epochstore.http.HttpHandler;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/find-missing}. A full batch has 7 MB of JSON, so it is parsed and formatted off the loop. */
+record FindMissingHandler(EventLoop loop, ProtocolClient client) implements HttpHandler {
+    /** Holds {@link Limits#MAX_BATCH_DIGESTS} digests, also with indentation. */
+    static final int MAX_BODY_BYTES = 10 << 20;
+
+    /** Validated while it is parsed, so that a body of short strings cannot fill the heap. */
+    record DigestText(Digest digest) {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static DigestText parse(String text) {
+            return new DigestText(ApiErrors.parseDigest(text));
+        }
+    }
+
+    record FindMissingRequest(@Nullable List<DigestText> digests) {}
+
+    record FindMissingResponse(List<String> missing, List<String> undecided) {}
+
+    @Override
+    public void handleExchange(HttpExchange exchange) {
+        WorkerSteps.runOffLoop(loop, exchange, () -> {
+            List<Digest> digests = parseDigests(exchange);
+            loop.execute(() -> client.findMissing(
+                    digests, result -> WorkerSteps.runOffLoop(loop, exchange, () -> sendResult(exchange, result))));
+        });
+    }
+
+    private static List<Digest> parseDigests(HttpExchange exchange) {
+        List<DigestText> digests =
+                exchange.parseJsonBody(FindMissingRequest.class).digests();
+        if (digests == null || digests.contains(null)) {
+            throw HttpException.createInvalidRequest("expected {\"digests\": [SHA256, ...]}");
+        }
+        return digests.stream().map(DigestText::digest).toList();
+    }
+
+    private static void sendResult(HttpExchange exchange, ExistenceResult result) {
+        switch (result) {
+            case ExistenceResult.Checked checked ->
+                exchange.sendJson(
+                        HttpResponseStatus.OK,
+                        new FindMissingResponse(formatDigests(checked.missing()), formatDigests(checked.undecided())));
+            case Failed failure -> throw ApiErrors.convertFailure(failure);
+        }
+    }
+
+    private static List<String> formatDigests(List<Digest> digests) {
+        return digests.stream().map(Digest::toString).toList();
+    }
+}

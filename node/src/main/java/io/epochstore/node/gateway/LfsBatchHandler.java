@@ -1,0 +1,199 @@
+package io.epochstore.node.gateway;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.client.ProtocolClient;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.http.AccessPolicy;
+import io.epochstore.http.HttpException;
+import io.epochstore.http.HttpExchange;
+import io.epochstore.http.HttpHandler;
+import io.epochstore.http.Json;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Git LFS batch API. An object's ID is the SHA-256 of its content, so its transfer is a plain {@code PUT} or {@code GET}
+ * of {@code /cas/SHA256}, and the server keeps no state.
+ */
+record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String scheme) implements HttpHandler {
+    static final int MAX_BODY_BYTES = 256 << 10;
+
+    /** The client sends 100 unless it is configured otherwise. */
+    private static final int MAX_OBJECT_COUNT = 1000;
+
+    private static final String MEDIA_TYPE = "application/vnd.git-lfs+json";
+    private static final String TRANSFER = "basic";
+    private static final String HASH_ALGORITHM = "sha256";
+    private static final Pattern OID_SYNTAX = Pattern.compile("\\p{XDigit}{64}");
+
+    record BatchRequest(
+            @Nullable String operation,
+            @Nullable List<Pointer> objects,
+            @Nullable List<String> transfers,
+            @Nullable String hashAlgo) {}
+
+    record Pointer(@Nullable String oid, long size) {
+        boolean isValid() {
+            return oid != null && OID_SYNTAX.matcher(oid).matches() && size >= 0 && size <= Limits.MAX_BLOB_BYTES;
+        }
+
+        Digest getDigest() {
+            return Digest.parse(Objects.requireNonNull(oid));
+        }
+    }
+
+    record BatchResponse(String transfer, List<ObjectResponse> objects, String hashAlgo) {}
+
+    /** Without actions or an error, it tells the client that the object is saved. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record ObjectResponse(
+            @Nullable String oid,
+            long size,
+            boolean authenticated,
+            @Nullable Map<String, Action> actions,
+            @Nullable ObjectError error) {}
+
+    record Action(String href, Map<String, String> header) {}
+
+    record ObjectError(int code, String message) {}
+
+    @Override
+    public void handleExchange(HttpExchange exchange) {
+        BatchRequest request = Json.parseExtensibleRequest(exchange.getBody(), BatchRequest.class);
+        List<Pointer> pointers = validateRequest(request);
+        Batch batch = new Batch(exchange, getBaseUrl(exchange), pointers);
+        List<Digest> digests = pointers.stream()
+                .filter(Pointer::isValid)
+                .map(Pointer::getDigest)
+                .distinct()
+                .toList();
+        switch (request.operation()) {
+            case "upload" -> {
+                writePolicy.authorizeRequest(exchange);
+                planUploads(batch, digests);
+            }
+            case "download" -> planDownloads(batch, digests);
+            case null, default ->
+                throw createUnprocessable(
+                        "invalid operation '%s', expected upload or download".formatted(request.operation()));
+        }
+    }
+
+    /** Only a saved blob (P3) loses its action. One copy, or an undecided check, is uploaded again. */
+    private void planUploads(Batch batch, List<Digest> digests) {
+        client.findMissing(digests, result -> {
+            Set<Digest> missing =
+                    new HashSet<>(result instanceof ExistenceResult.Checked checked ? checked.missing() : digests);
+            batch.sendResponse(pointer -> missing.contains(pointer.getDigest())
+                    ? batch.createAction(pointer, "upload")
+                    : new ObjectResponse(pointer.oid(), pointer.size(), true, null, null));
+        });
+    }
+
+    /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */
+    private void planDownloads(Batch batch, List<Digest> digests) {
+        Map<Digest, GetResult> results = new HashMap<>();
+        Runnable respondIfComplete = () -> {
+            if (results.size() == digests.size()) {
+                batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
+                    case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
+                    case GetResult.Found found
+                    when found.size() != pointer.size() ->
+                        createError(
+                                pointer,
+                                422,
+                                "the blob has %d bytes, expected %d".formatted(found.size(), pointer.size()));
+                    case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
+                });
+            }
+        };
+        respondIfComplete.run();
+        for (Digest digest : digests) {
+            client.getSize(digest, result -> {
+                results.put(digest, result);
+                respondIfComplete.run();
+            });
+        }
+    }
+
+    private static List<Pointer> validateRequest(BatchRequest request) {
+        List<Pointer> pointers = request.objects();
+        if (pointers == null || pointers.contains(null)) {
+            throw createUnprocessable("expected \"objects\": [{\"oid\", \"size\"}, ...]");
+        }
+        if (pointers.size() > MAX_OBJECT_COUNT) {
+            throw HttpException.createTooLarge(
+                    "objectCount=%d exceeds the limit of %d".formatted(pointers.size(), MAX_OBJECT_COUNT));
+        }
+        if (request.hashAlgo() != null && !request.hashAlgo().equals(HASH_ALGORITHM)) {
+            throw new HttpException(
+                    HttpResponseStatus.CONFLICT,
+                    ErrorCode.INVALID_REQUEST.name(),
+                    "unsupported hash_algo '%s', expected %s".formatted(request.hashAlgo(), HASH_ALGORITHM));
+        }
+        if (request.transfers() != null
+                && !request.transfers().isEmpty()
+                && !request.transfers().contains(TRANSFER)) {
+            throw createUnprocessable("unsupported transfers %s, expected %s".formatted(request.transfers(), TRANSFER));
+        }
+        return pointers;
+    }
+
+    /** Returns the URL by which the client reached this node, which may be that of a load balancer. */
+    private String getBaseUrl(HttpExchange exchange) {
+        String host = exchange.findHeader(HttpHeaderNames.HOST);
+        if (host == null) {
+            throw HttpException.createInvalidRequest("the Host header is missing");
+        }
+        return ("https".equalsIgnoreCase(exchange.findHeader("x-forwarded-proto")) ? "https" : scheme) + "://" + host;
+    }
+
+    private static HttpException createUnprocessable(String message) {
+        return new HttpException(HttpResponseStatus.UNPROCESSABLE_ENTITY, ErrorCode.INVALID_REQUEST.name(), message);
+    }
+
+    private static ObjectResponse createError(Pointer pointer, int code, String message) {
+        return new ObjectResponse(pointer.oid(), pointer.size(), true, null, new ObjectError(code, message));
+    }
+
+    private record Batch(HttpExchange exchange, String baseUrl, List<Pointer> pointers) {
+        /** The transfer uses the credential of the batch request, so the client looks up no other. */
+        ObjectResponse createAction(Pointer pointer, String operation) {
+            String authorization = exchange.findHeader(HttpHeaderNames.AUTHORIZATION);
+            Action action = new Action(
+                    baseUrl + "/cas/" + pointer.getDigest(),
+                    authorization == null ? Map.of() : Map.of("Authorization", authorization));
+            return new ObjectResponse(pointer.oid(), pointer.size(), true, Map.of(operation, action), null);
+        }
+
+        void sendResponse(Function<Pointer, ObjectResponse> planner) {
+            List<ObjectResponse> objects = pointers.stream()
+                    .map(pointer -> pointer.isValid()
+                            ? planner.apply(pointer)
+                            : createError(
+                                    pointer,
+                                    422,
+                                    "expected an oid of 64 hexadecimal digits and a size from 0 to "
+                                            + Limits.MAX_BLOB_BYTES))
+                    .toList();
+            exchange.sendBytes(
+                    HttpResponseStatus.OK,
+                    MEDIA_TYPE,
+                    Json.MAPPER.writeValueAsBytes(new BatchResponse(TRANSFER, objects, HASH_ALGORITHM)));
+        }
+    }
+}

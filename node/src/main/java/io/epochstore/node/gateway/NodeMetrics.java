@@ -1,0 +1,98 @@
+package io.epochstore.node.gateway;
+
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.http.HttpExchange;
+import io.epochstore.http.MetricsHandler;
+import io.epochstore.node.gateway.NodeMonitor.Snapshot;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.ToDoubleFunction;
+
+/** Defines the node's Prometheus metrics. Every value is read at the scrape, so the data path records nothing here. */
+final class NodeMetrics {
+    private static final String PREFIX = "epochstore.node.";
+    private static final double MICROS_PER_SECOND = 1e6;
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final RequestCounters counters;
+    private Snapshot snapshot;
+
+    NodeMetrics(String nodeName, Snapshot firstSnapshot, RequestCounters counters, IntSupplier connectionCount) {
+        this.snapshot = firstSnapshot;
+        this.counters = counters;
+        registry.config().commonTags("node", nodeName);
+        new JvmMemoryMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+
+        addGauge("epoch", "The node's epoch; 0 until it has registered", Snapshot::epoch);
+        addGauge("disk.healthy", "0 while the disk is stalled or has failed", state -> state.isDiskHealthy() ? 1 : 0);
+        addGauge("suspected.peers", "Peers that gossip suspects", Snapshot::suspectedPeerCount);
+        addGauge("reclaimable.bytes", "Bytes of released blobs that still take space", Snapshot::reclaimableBytes);
+        addGauge("http.connections", "Open HTTP connections", _ -> connectionCount.getAsInt());
+        addGauge("blobs", "Stored blobs", state -> state.statistics().blobCount());
+        addGauge(
+                "damaged.blobs",
+                "Copies that failed verification and await repair",
+                state -> state.statistics().damagedBlobCount());
+        addGauge(
+                "used.bytes",
+                "Content bytes of the stored blobs",
+                state -> state.statistics().usedBytes());
+        addGauge(
+                "free.bytes",
+                "Bytes that the node can still accept",
+                state -> state.statistics().freeBytes());
+        addGauge(
+                "backfill.partitions",
+                "Partitions for which the node copies data",
+                state -> state.statistics().backfillPartitionCount());
+        addGauge(
+                "read.p99.seconds",
+                "Replica read latency over the last 5 s",
+                state -> state.statistics().readP99Micros() / MICROS_PER_SECOND);
+        addGauge(
+                "write.p99.seconds",
+                "Replica write latency over the last 5 s",
+                state -> state.statistics().writeP99Micros() / MICROS_PER_SECOND);
+        addCounter("reads", "Reads that the replica served", NodeStatistics::readCount);
+        addCounter("read.bytes", "Bytes that the replica served", NodeStatistics::readBytes);
+        addCounter("writes", "Writes that the replica acknowledged", NodeStatistics::writeCount);
+        addCounter("write.bytes", "Bytes of those writes", NodeStatistics::writeBytes);
+        addCounter("moved.bytes", "Bytes fetched for backfill and repair", NodeStatistics::movedBytes);
+    }
+
+    void sendMetrics(HttpExchange exchange, Snapshot newSnapshot) {
+        snapshot = newSnapshot;
+        counters.forEach((key, totals) -> FunctionTimer.builder(
+                        PREFIX + "http.requests",
+                        totals,
+                        value -> value.responseCount().sum(),
+                        value -> value.elapsedNanos().doubleValue(),
+                        TimeUnit.NANOSECONDS)
+                .description("HTTP responses, and the time from the request's head to the response's head")
+                .tags("method", key.method(), "status", Integer.toString(key.statusCode()))
+                .register(registry));
+        new MetricsHandler(registry).handleExchange(exchange);
+    }
+
+    private void addGauge(String name, String description, ToDoubleFunction<Snapshot> getter) {
+        Gauge.builder(PREFIX + name, () -> getter.applyAsDouble(snapshot))
+                .description(description)
+                .register(registry);
+    }
+
+    private void addCounter(String name, String description, ToDoubleFunction<NodeStatistics> getter) {
+        FunctionCounter.builder(PREFIX + name, this, metrics -> getter.applyAsDouble(metrics.snapshot.statistics()))
+                .description(description)
+                .register(registry);
+    }
+}

@@ -1,0 +1,28 @@
+package io.epochstore.node.gateway;
+
+import io.epochstore.core.message.NodeStatistics;
+import java.util.function.Consumer;
+
+/** What the gateway sees of the replica, which runs on another loop. Thread-safe. */
+public interface NodeMonitor {
+    /**
+     * The replica's state at one moment.
+     *
+     * @param epoch 0 while the node is not registered
+     * @param suspectedPeerCount the peers that gossip suspects
+     */
+    record Snapshot(
+            long epoch,
+            boolean isDiskHealthy,
+            int suspectedPeerCount,
+            long reclaimableBytes,
+            NodeStatistics statistics) {}
+
+    /** Returns the node's epoch, or 0 while it is not registered (P1). */
+    long getReportedEpoch();
+
+    boolean isSuspected(int nodeId);
+
+    /** Calls {@code callback} on the replica's loop. */
+    void takeSnapshot(Consumer<Snapshot> callback);
+}

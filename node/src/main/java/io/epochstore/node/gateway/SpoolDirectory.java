@@ -1,0 +1,52 @@
+package io.epochstore.node.gateway;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.store.StoreOptions;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+
+/** The temporary files of large uploads. Thread-safe; every method blocks on the file system. */
+record SpoolDirectory(Path path) {
+    /** Left free for the store, which shares the file system and needs space to compact. */
+    private static final long RESERVED_BYTES = 2L * StoreOptions.MAX_SEGMENT_BYTES;
+
+    private static final String SUFFIX = ".upload";
+
+    /** Creates the directory, and deletes the uploads that an earlier process left. */
+    static SpoolDirectory open(Path path) throws IOException {
+        Files.createDirectories(path);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        return new SpoolDirectory(path);
+    }
+
+    /** Throws {@link HttpException} with 507 unless {@code byteCount} more bytes fit. */
+    void checkSpace(long byteCount) {
+        long freeBytes = Math.max(0, path.toFile().getUsableSpace() - RESERVED_BYTES);
+        if (byteCount > freeBytes) {
+            throw ApiErrors.convertFailure(new Failed(
+                    ErrorCode.NO_SPACE,
+                    "this node cannot spool %d bytes of the upload, freeBytes=%d; use another node"
+                            .formatted(byteCount, freeBytes)));
+        }
+    }
+
+    /** Returns a new file that is deleted when it is closed. */
+    FileChannel createFile() throws IOException {
+        return FileChannel.open(
+                path.resolve(UUID.randomUUID() + SUFFIX),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+}

@@ -1,0 +1,107 @@
+package io.epochstore.node.process;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.node.NodeConfig;
+import io.epochstore.node.StorageNode;
+import io.epochstore.node.gateway.NodeMonitor;
+import io.epochstore.node.gossip.Gossip;
+import io.epochstore.store.BlobStore;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the {@link StorageNode} and its gossip on the replica's loop, and is the only way in from other threads. It exists
+ * before the node does, because the node's profile names the ports that the servers have bound.
+ */
+final class ReplicaHost implements RequestHandler, NodeMonitor {
+    private static final long SUSPICION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final EventLoop loop;
+    private final BlobStore store;
+    private final CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
+
+    /** Replaced, never modified, so that the gateway's loops can read it. */
+    private volatile BitSet suspectedNodeIds = new BitSet();
+
+    ReplicaHost(EventLoop loop, BlobStore store) {
+        this.loop = loop;
+        this.store = store;
+    }
+
+    /** Creates and starts the node on the loop. */
+    void startNode(
+            NodeConfig config,
+            Transport transport,
+            DatagramTransport datagrams,
+            Consumer<ClusterMap> mapListener,
+            Consumer<String> fatalErrorHandler) {
+        loop.execute(() -> {
+            Gossip gossip =
+                    new Gossip(config.clusterId(), config.profile().endpoint().name(), loop, datagrams);
+            StorageNode node = new StorageNode(config, loop, transport, store, gossip);
+            node.setFatalErrorHandler(fatalErrorHandler);
+            node.addMapListener(gossip::adoptMap);
+            node.addMapListener(mapListener);
+            node.start();
+            gossip.start(node::isDiskHealthy);
+            loop.scheduleRepeating(SUSPICION_INTERVAL_NANOS, () -> publishSuspicion(node.findMap(), gossip));
+            startedNode.complete(node);
+        });
+    }
+
+    @Override
+    public void handleRequest(Request request, Consumer<Response> responder) {
+        StorageNode node = startedNode.getNow(null);
+        if (node == null) {
+            responder.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is starting"));
+        } else {
+            node.handleRequest(request, responder);
+        }
+    }
+
+    @Override
+    public long getReportedEpoch() {
+        StorageNode node = startedNode.getNow(null);
+        return node == null ? 0 : node.getReportedEpoch();
+    }
+
+    @Override
+    public boolean isSuspected(int nodeId) {
+        return suspectedNodeIds.get(nodeId);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The loop reports what the task throws.
+    public void takeSnapshot(Consumer<Snapshot> callback) {
+        startedNode.thenAccept(node -> loop.execute(() -> callback.accept(new Snapshot(
+                node.getReportedEpoch(),
+                node.isDiskHealthy(),
+                suspectedNodeIds.cardinality(),
+                store.getStatus().reclaimableBytes(),
+                node.getStatistics()))));
+    }
+
+    private void publishSuspicion(@Nullable ClusterMap map, Gossip gossip) {
+        if (map == null) {
+            return;
+        }
+        BitSet nodeIds = new BitSet();
+        for (NodeInfo node : map.nodes()) {
+            if (gossip.isSuspected(node.id())) {
+                nodeIds.set(node.id());
+            }
+        }
+        suspectedNodeIds = nodeIds;
+    }
+}
