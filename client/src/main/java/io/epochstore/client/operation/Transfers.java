@@ -50,7 +50,13 @@ public final class Transfers {
                     if (result instanceof GetResult.Found found) {
                         sink.beginBlob(found.size());
                         BlobSource source = ClusterSource.createSource(context, digest, found, holder);
-                        streamRange(digest, source, offset, maxLength, sink, new byte[0], callback);
+                        sink.awaitCapacity(error -> {
+                            if (error == null) {
+                                streamRange(digest, source, offset, maxLength, sink, new byte[0], callback);
+                            } else {
+                                callback.accept(error);
+                            }
+                        });
                     } else {
                         callback.accept(result);
                     }
