@@ -1,0 +1,118 @@
+# Alert rules for one cluster. Cluster-wide rules read only the leader, since other members may be stale.
+groups:
+  - name: epochstore-ledger
+    rules:
+      - alert: EpochstoreNoLeader
+        expr: absent(epochstore_ledger_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No ledger member is the leader.
+          action: Restore a majority of the members. Without one, writes and membership changes are refused.
+
+      - alert: EpochstoreLedgerMemberDown
+        expr: up{job="epochstore-ledger"} == 0 or epochstore_ledger_caught_up == 0 or epochstore_ledger_has_leader == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Ledger member {{ $labels.instance }} is down or cut off.
+          action: Restart or replace it before another member fails.
+
+      - alert: EpochstoreFrequentElections
+        expr: max(changes(epochstore_ledger_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger changes its leader repeatedly.
+          action: Check the members for slow disks, CPU starvation and packet loss.
+
+  - name: epochstore-cluster
+    rules:
+      - alert: EpochstoreBelowTwoCopies
+        expr: max(epochstore_cluster_partitions{live_copies=~"0|1"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some partitions have fewer than 2 live copies.
+          action: Stop no further node, and bring back those that are down.
+
+      - alert: EpochstoreReducedRedundancy
+        expr: max(epochstore_cluster_partitions{live_copies="2"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Some partitions have had only 2 live copies for 6 hours.
+          action: Check whether repair is blocked, or limited by repair_node_rate or repair_cluster_rate.
+
+      - alert: EpochstoreCriticalCheck
+        expr: max by (code) (epochstore_cluster_check{severity="CRITICAL"} and on (instance) epochstore_ledger_is_leader == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The health check {{ $labels.code }} fails.
+          action: Run epochstore status, which names the cause and the remedy.
+
+      - alert: EpochstoreOperationBlocked
+        expr: max(epochstore_cluster_operations{state="blocked"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: An operation is blocked.
+          action: Run epochstore operation list for the cause.
+
+      - alert: EpochstoreNodeDown
+        expr: max by (node, rack) (epochstore_cluster_node_up and on (instance) epochstore_ledger_is_leader == 1) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has been down for an hour.
+          action: Repair and restart it, or retire it.
+
+      - alert: EpochstoreClusterNearlyFull
+        expr: max(epochstore_cluster_used_bytes / (epochstore_cluster_used_bytes + epochstore_cluster_free_bytes) and on (instance) epochstore_ledger_is_leader == 1) > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is more than 85% full.
+          action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
+
+  - name: epochstore-node
+    rules:
+      - alert: EpochstoreDiskUnhealthy
+        expr: epochstore_node_disk_healthy == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.node }} is stalled or has failed.
+          action: Check the device. After a failed fsync the node takes no write until it restarts.
+
+      - alert: EpochstoreNodeFull
+        expr: epochstore_node_free_bytes == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is full.
+          action: Add nodes, or free space on its file system.
+
+      - alert: EpochstoreDamagedBlobs
+        expr: epochstore_node_damaged_blobs > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} cannot repair its damaged copies.
+          action: Check the device, and that the other replicas are up.
+
+      - alert: EpochstoreNodeBehind
+        expr: epochstore_node_epoch < scalar(max(epochstore_cluster_epoch offset 2m))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is unregistered or behind the ledger.
+          action: Check its log and its connection to the ledger.
+
+      - alert: EpochstoreHttpErrors
+        expr: sum(rate(epochstore_node_http_requests_seconds_count{status=~"5.."}[5m])) / sum(rate(epochstore_node_http_requests_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 1% of the HTTP requests fail.
+          action: Run epochstore status. 503 means no quorum or too few replicas, and 507 no space.
