@@ -1,0 +1,139 @@
+package io.epochstore.ledger.admin;
+
+import io.epochstore.core.settings.Settings;
+import io.epochstore.http.HttpException;
+import io.epochstore.http.Json;
+import io.epochstore.ledger.coordinator.AdminResult;
+import io.epochstore.ledger.coordinator.LedgerAdmin;
+import io.epochstore.ledger.raft.MembershipException;
+import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.state.Blocker;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.view.OperationView;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Takes a change to the leader, and serves it there.
+ *
+ * <p>A change is sent only after a barrier has shown that the leader has a majority, and is sent again only after a member
+ * has refused it as a non-leader. So {@code NO_QUORUM} means that the change never takes effect.
+ */
+final class ChangeExecutor {
+    /** Covers an election. */
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+    private final AdminContext context;
+
+    ChangeExecutor(AdminContext context) {
+        this.context = context;
+    }
+
+    Change.Reply submitChange(Change change) throws InterruptedException {
+        RaftMember member = context.member();
+        long deadlineNanos = System.nanoTime() + QUORUM_TIMEOUT.toNanos();
+        while (member.awaitFreshState(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+            Change.Reply reply = forwardChange(change);
+            if (reply != null && reply.statusCode() != HttpResponseStatus.MISDIRECTED_REQUEST.code()) {
+                // Otherwise a stale read of this member could show a lower epoch than the reply.
+                member.awaitFreshState(APPLY_TIMEOUT);
+                return reply;
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+        throw AdminErrors.createRejection(
+                RejectionCode.NO_QUORUM,
+                "member %s cannot reach a majority of the ledger; the request has no effect"
+                        .formatted(member.getStatus().voter().name()));
+    }
+
+    /** Serves an encoded {@link Change} on this member, and returns the encoded reply. */
+    byte[] serveChange(byte[] request) {
+        Change.Reply reply;
+        try {
+            reply = executeChange(Change.CODEC.decode(request));
+        } catch (HttpException e) {
+            reply = createErrorReply(e);
+        } catch (MembershipException e) {
+            reply = createErrorReply(AdminErrors.convertFailure(e));
+        } catch (IOException e) {
+            reply = createErrorReply(createUnknownOutcome(e));
+        }
+        return Change.Reply.CODEC.encode(reply);
+    }
+
+    private Change.@Nullable Reply forwardChange(Change change) {
+        try {
+            byte[] reply = context.member().forwardRequest(Change.CODEC.encode(change));
+            return reply == null ? null : Change.Reply.CODEC.decode(reply);
+        } catch (IOException e) {
+            throw createUnknownOutcome(e);
+        }
+    }
+
+    private Change.Reply executeChange(Change change) throws IOException, MembershipException {
+        return switch (change) {
+            case Change.SubmitOperation(OperationRequest request, boolean isDryRun) ->
+                createOperationReply(
+                        awaitValue((admin, callback) -> admin.submitOperation(request, isDryRun, callback)), isDryRun);
+            case Change.CancelOperation(long operationId, String operator) -> {
+                OperationView operation =
+                        awaitValue((admin, callback) -> admin.cancelOperation(operationId, operator, callback));
+                yield createReply(HttpResponseStatus.OK, AdminJson.toDocument(operation));
+            }
+            case Change.ChangeSettings(var values, String operator, String reason) -> {
+                Settings settings =
+                        awaitValue((admin, callback) -> admin.changeSettings(values, operator, reason, callback));
+                yield createReply(HttpResponseStatus.OK, AdminJson.describeSettings(settings));
+            }
+            case Change.ChangeMembers(var additions, var removedNames) -> {
+                context.member().changeMembers(additions, removedNames);
+                yield createReply(HttpResponseStatus.OK, AdminJson.toDocument(LedgerView.collectView(context)));
+            }
+        };
+    }
+
+    private <T> T awaitValue(BiConsumer<LedgerAdmin, Consumer<AdminResult<T>>> call) throws IOException {
+        return AdminErrors.unwrapResult(context.askCoordinator(call));
+    }
+
+    private static Change.Reply createOperationReply(OperationView operation, boolean isDryRun) {
+        ObjectNode document = AdminJson.toDocument(operation);
+        if (isDryRun) {
+            document.putNull("id");
+        }
+        if (operation.state() != OperationState.REFUSED) {
+            return createReply(isDryRun ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED, document);
+        }
+        String message = operation.blockers().stream().map(Blocker::message).collect(Collectors.joining("; "));
+        return createReply(
+                HttpResponseStatus.CONFLICT, document.put("code", "UNSAFE").put("message", message));
+    }
+
+    private static HttpException createUnknownOutcome(IOException cause) {
+        return AdminErrors.createRejection(
+                RejectionCode.OUTCOME_UNKNOWN,
+                "no answer from the leader (%s); the request may still take effect".formatted(cause.getMessage()));
+    }
+
+    private static Change.Reply createErrorReply(HttpException failure) {
+        ObjectNode document =
+                Json.MAPPER.createObjectNode().put("code", failure.getCode()).put("message", failure.getMessage());
+        return createReply(failure.getStatus(), document);
+    }
+
+    private static Change.Reply createReply(HttpResponseStatus status, ObjectNode document) {
+        return new Change.Reply(status.code(), Json.MAPPER.writeValueAsBytes(document));
+    }
+}

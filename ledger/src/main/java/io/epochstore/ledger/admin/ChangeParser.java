@@ -1,0 +1,165 @@
+package io.epochstore.ledger.admin;
+
+import io.epochstore.core.Digest;
+import io.epochstore.http.HttpException;
+import io.epochstore.http.HttpExchange;
+import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.net.security.Role;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Validates the HTTP requests that change something. Every method throws {@link HttpException} for bad input. */
+final class ChangeParser {
+    private record OperationBody(
+            @Nullable String type,
+            @Nullable List<@Nullable String> nodes,
+            @Nullable List<@Nullable String> digests,
+            @Nullable String operator,
+            @Nullable String reason,
+            boolean dryRun,
+            @Nullable Long expectedEpoch) {}
+
+    private record MembersBody(
+            @Nullable List<@Nullable String> add, @Nullable List<@Nullable String> remove) {}
+
+    private static final int MAX_NAME_LENGTH = 256;
+    private static final int MAX_REASON_LENGTH = 1024;
+    private static final int MAX_LIST_SIZE = 4096;
+
+    private ChangeParser() {}
+
+    static Change parseOperation(HttpExchange exchange) {
+        OperationBody body = exchange.parseJsonBody(OperationBody.class);
+        String idempotencyKey = exchange.findHeader("Idempotency-Key");
+        OperationRequest request = new OperationRequest(
+                parseType(body.type()),
+                parseList("nodes", body.nodes(), name -> name),
+                parseList("digests", body.digests(), Digest::parse),
+                parseOperator(exchange, body.operator()),
+                checkText("reason", body.reason(), MAX_REASON_LENGTH),
+                body.expectedEpoch(),
+                idempotencyKey == null || idempotencyKey.isEmpty()
+                        ? null
+                        : checkText("Idempotency-Key", idempotencyKey, MAX_NAME_LENGTH));
+        return new Change.SubmitOperation(request, body.dryRun());
+    }
+
+    static Change parseCancellation(HttpExchange exchange) {
+        return new Change.CancelOperation(parseOperationId(exchange), parseOperator(exchange, null));
+    }
+
+    static Change parseSettings(HttpExchange exchange) {
+        JsonNode body = exchange.parseJsonBody(JsonNode.class);
+        if (!body.isObject() || body.isEmpty()) {
+            throw HttpException.createInvalidRequest("expected an object such as {\"down_timeout\": \"10s\"}");
+        }
+        NavigableMap<String, String> values = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> property : body.properties()) {
+            JsonNode value = property.getValue();
+            if (!value.isString() && !value.isNumber()) {
+                throw HttpException.createInvalidRequest(
+                        "the value of '%s' is not a string".formatted(property.getKey()));
+            }
+            values.put(
+                    checkText("key", property.getKey(), MAX_NAME_LENGTH),
+                    checkText(property.getKey(), value.asString(), MAX_NAME_LENGTH));
+        }
+        String reason = checkText("reason", exchange.findQueryParameter("reason"), MAX_REASON_LENGTH);
+        return new Change.ChangeSettings(values, parseOperator(exchange, null), reason);
+    }
+
+    static Change parseMembers(HttpExchange exchange) {
+        MembersBody body = exchange.parseJsonBody(MembersBody.class);
+        List<MemberAddress> additions = parseList("add", body.add(), MemberAddress::parse);
+        List<String> removedNames = parseList("remove", body.remove(), name -> name);
+        if (additions.isEmpty() && removedNames.isEmpty()) {
+            throw HttpException.createInvalidRequest("expected at least one member in 'add' or 'remove'");
+        }
+        if (additions.stream().map(MemberAddress::name).distinct().count() < additions.size()) {
+            throw HttpException.createInvalidRequest("the members in 'add' do not have distinct names");
+        }
+        return new Change.ChangeMembers(additions, removedNames);
+    }
+
+    static Change parseMemberRemoval(HttpExchange exchange) {
+        return new Change.ChangeMembers(List.of(), List.of(exchange.getPathParameter("name")));
+    }
+
+    static long parseOperationId(HttpExchange exchange) {
+        String text = exchange.getPathParameter("id");
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw AdminErrors.createRejection(
+                    RejectionCode.UNKNOWN_OPERATION, "unknown operation '%s', expected a number".formatted(text));
+        }
+    }
+
+    private static OperationType parseType(@Nullable String text) {
+        Map<String, OperationType> typesByKey = new LinkedHashMap<>();
+        Arrays.stream(OperationType.values()).forEach(type -> typesByKey.put(type.getKey(), type));
+        OperationType type = text == null
+                ? null
+                : typesByKey.get(text.strip().toLowerCase(Locale.ROOT).replace('-', '_'));
+        if (type == null) {
+            throw HttpException.createInvalidRequest(
+                    "invalid type '%s', expected one of %s".formatted(text, typesByKey.keySet()));
+        }
+        return type;
+    }
+
+    /** The caller names the operator. Without a name, the history shows the caller's role. */
+    private static String parseOperator(HttpExchange exchange, @Nullable String bodyValue) {
+        String operator = checkText(
+                "operator",
+                bodyValue != null ? bodyValue : exchange.findHeader("Epochstore-Operator"),
+                MAX_NAME_LENGTH);
+        return operator.isEmpty() ? Role.ADMIN.getKey() : operator;
+    }
+
+    private static <T> List<T> parseList(
+            String field, @Nullable List<@Nullable String> elements, Function<String, T> parser) {
+        if (elements == null) {
+            return List.of();
+        }
+        if (elements.size() > MAX_LIST_SIZE) {
+            throw HttpException.createInvalidRequest(
+                    "'%s' has %d elements, expected at most %d".formatted(field, elements.size(), MAX_LIST_SIZE));
+        }
+        Set<T> values = new LinkedHashSet<>();
+        for (String element : elements) {
+            String text = checkText(field, element, MAX_REASON_LENGTH);
+            if (text.isEmpty()) {
+                throw HttpException.createInvalidRequest("'%s' has an empty element".formatted(field));
+            }
+            try {
+                values.add(parser.apply(text));
+            } catch (IllegalArgumentException e) {
+                throw HttpException.createInvalidRequest("'%s': %s".formatted(field, e.getMessage()));
+            }
+        }
+        return List.copyOf(values);
+    }
+
+    /** Returns {@code text} without surrounding white space; empty if it is null. */
+    private static String checkText(String field, @Nullable String text, int maxLength) {
+        if (text != null && text.length() > maxLength) {
+            throw HttpException.createInvalidRequest(
+                    "'%s' has %d characters, expected at most %d".formatted(field, text.length(), maxLength));
+        }
+        return text == null ? "" : text.strip();
+    }
+}

@@ -1,0 +1,182 @@
+package io.epochstore.ledger.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's replication to one follower, on a thread of its own, with one batch of entries in flight.
+ *
+ * <p>It differs from Ratis's default appender in three ways. Heartbeats continue while the follower waits for its fsync,
+ * so a slow disk does not depose the leader. It resumes wherever the follower's log ends, even below the match index, as
+ * after a restart with an old disk. And it announces a new commit index at once.
+ */
+final class FollowerAppender extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
+    private static final Duration RETRY_DELAY = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(3);
+
+    private final RatisRpc rpc;
+    private final Set<FollowerAppender> runningAppenders;
+    private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private boolean isFollowerResponding = true;
+
+    FollowerAppender(
+            RaftServer.Division division,
+            LeaderState leaderState,
+            FollowerInfo follower,
+            RatisRpc rpc,
+            Set<FollowerAppender> runningAppenders) {
+        super(division, leaderState, follower);
+        this.rpc = rpc;
+        this.runningAppenders = runningAppenders;
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        runningAppenders.add(this);
+        try {
+            while (isRunning()) {
+                if (shouldSendAppendEntries()
+                        || announcedCommitIndex < getRaftLog().getLastCommittedIndex()) {
+                    sendNextRequest();
+                } else {
+                    getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+                }
+            }
+        } finally {
+            runningAppenders.remove(this);
+        }
+    }
+
+    private void sendNextRequest() throws InterruptedException {
+        try {
+            SnapshotInfo snapshot = isFollowerResponding ? shouldInstallSnapshot() : null;
+            if (snapshot != null) {
+                sendSnapshot(snapshot);
+            } else {
+                sendEntries();
+            }
+            if (!isFollowerResponding) {
+                isFollowerResponding = true;
+                LOG.info("follower={} accepts entries", getFollowerId());
+            }
+        } catch (IOException e) {
+            if (isFollowerResponding && isRunning()) {
+                isFollowerResponding = false;
+                LOG.warn("follower={} does not accept entries: {}", getFollowerId(), e.getMessage());
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /** Sends the entries that the follower lacks. Sends a heartbeat if there are none, or if it was not responding. */
+    private void sendEntries() throws IOException, InterruptedException {
+        announcedCommitIndex = getRaftLog().getLastCommittedIndex();
+        AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), !isFollowerResponding);
+        if (request == null) {
+            request = newAppendEntriesRequest(CallId.getAndIncrement(), true);
+        }
+        resetHeartbeatTrigger();
+        getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+        CompletableFuture<byte[]> call = rpc.startAppend(request);
+        while (request.getEntriesCount() > 0 && !awaitCompletion(call) && isRunning()) {
+            AppendEntriesRequestProto heartbeat = getLeaderState()
+                    .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+            recordResponse(rpc.appendEntries(heartbeat));
+        }
+        handleReply(request, AppendEntriesReplyProto.parseFrom(MemberClient.awaitResult(call)));
+    }
+
+    /** Returns false if the next heartbeat is due first. */
+    private boolean awaitCompletion(Future<?> call) throws InterruptedException {
+        try {
+            call.get(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException e) {
+            return call.isDone();
+        }
+    }
+
+    private void handleReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+        recordResponse(reply);
+        FollowerInfo follower = getFollower();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+            follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+            return;
+        }
+        // A heartbeat confirms the follower's log only in memory, so it counts only for entries that are committed.
+        long matchIndex = request.getEntriesCount() > 0
+                ? reply.getMatchIndex()
+                : Math.min(reply.getFollowerCommit(), follower.getNextIndex() - 1);
+        follower.updateNextIndex(matchIndex + 1);
+        if (follower.updateMatchIndex(matchIndex)) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
+        getLeaderState().onAppendEntriesReply(this, reply);
+    }
+
+    private void recordResponse(AppendEntriesReplyProto reply) throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            throw reportHigherTerm(reply.getTerm());
+        }
+        getFollower().updateLastRpcResponseTime();
+    }
+
+    private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+        for (InstallSnapshotRequestProto chunk :
+                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+            InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw reportHigherTerm(reply.getTerm());
+            }
+            getFollower().updateLastRpcResponseTime();
+            if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+                break;
+            } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+                throw new IOException(
+                        "snapshot index=%d was refused: %s".formatted(snapshot.getIndex(), reply.getResult()));
+            }
+        }
+        getFollower().setSnapshotIndex(snapshot.getIndex());
+        getFollower().setAttemptedToInstallSnapshot();
+        LOG.info("follower={} has the snapshot of index={}", getFollowerId(), snapshot.getIndex());
+    }
+
+    private IOException reportHigherTerm(long followerTerm) {
+        onFollowerTerm(followerTerm);
+        return new IOException("the follower has another leader in term=" + followerTerm);
+    }
+}

@@ -1,0 +1,143 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.ledger.raft.MembershipException.Kind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.protocol.exceptions.SetConfigurationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks and commits changes of the voters, on the leader. Its methods block. */
+final class MembershipChanger {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
+    private static final int MIN_VOTER_COUNT = 3;
+    private static final int MAX_VOTER_COUNT = 7;
+
+    private final RatisReplica replica;
+    private final MemberClient client;
+
+    MembershipChanger(RatisReplica replica, MemberClient client) {
+        this.replica = replica;
+        this.client = client;
+    }
+
+    /** Adds running processes and removes members. An addition under a member's name replaces that member. */
+    void changeMembers(List<MemberAddress> additions, List<String> removedNames) throws MembershipException {
+        List<Voter> current = getStableVoters();
+        Map<String, Voter> nextByName = new TreeMap<>();
+        current.forEach(voter -> nextByName.put(voter.name(), voter));
+        for (String name : removedNames) {
+            if (nextByName.remove(name) == null) {
+                throw new MembershipException(
+                        Kind.INVALID_REQUEST,
+                        "unknown member '%s', expected one of %s".formatted(name, nextByName.keySet()));
+            }
+        }
+        List<Voter> responders =
+                collectResponders(Stream.concat(nextByName.values().stream().map(Voter::address), additions.stream())
+                        .distinct()
+                        .toList());
+        for (MemberAddress address : additions) {
+            nextByName.put(address.name(), getResponder(responders, address));
+        }
+        List<Voter> next = List.copyOf(nextByName.values());
+        checkVoters(current, next, responders);
+        commitVoters(current, next);
+    }
+
+    /** Swaps in a member that has come back at a voter's address with another disk. */
+    void replaceDisk(Voter voter) throws MembershipException {
+        List<Voter> current = getStableVoters();
+        List<Voter> next = current.stream()
+                .map(member -> member.address().equals(voter.address()) ? voter : member)
+                .toList();
+        commitVoters(current, next);
+    }
+
+    private List<Voter> getStableVoters() throws MembershipException {
+        if (!replica.isLeader()) {
+            throw new MembershipException(Kind.NOT_LEADER, replica.getSelf().name() + " is not the leader");
+        }
+        VoterSet voterSet = replica.getVoterSet();
+        if (!voterSet.oldVoters().isEmpty()) {
+            throw new MembershipException(Kind.CHANGE_IN_PROGRESS, "another change of the members is in progress");
+        }
+        return voterSet.voters();
+    }
+
+    private List<Voter> collectResponders(List<MemberAddress> addresses) {
+        return client.collectStatuses(addresses).stream()
+                .map(MemberStatus::voter)
+                .toList();
+    }
+
+    private static Voter getResponder(List<Voter> responders, MemberAddress address) throws MembershipException {
+        return responders.stream()
+                .filter(voter -> voter.address().equals(address))
+                .findFirst()
+                .orElseThrow(() -> new MembershipException(
+                        Kind.INVALID_REQUEST,
+                        "no ledger process of this cluster answers as %s; start it with an empty data directory first"
+                                .formatted(address)));
+    }
+
+    private static void checkVoters(List<Voter> current, List<Voter> next, List<Voter> responders)
+            throws MembershipException {
+        if (next.size() > MAX_VOTER_COUNT) {
+            throw new MembershipException(
+                    Kind.INVALID_REQUEST,
+                    "the ledger would have %d members, expected at most %d".formatted(next.size(), MAX_VOTER_COUNT));
+        }
+        if (next.size() < Math.min(MIN_VOTER_COUNT, current.size())) {
+            throw new MembershipException(
+                    Kind.UNSAFE,
+                    "the ledger would have %d members and tolerate no failure; add the replacement in the same request"
+                            .formatted(next.size()));
+        }
+        if (!VoterSet.isMajorityOf(next, responders)) {
+            List<String> silentNames = next.stream()
+                    .filter(voter -> !responders.contains(voter))
+                    .map(Voter::name)
+                    .toList();
+            throw new MembershipException(
+                    Kind.UNSAFE, "the new members would have no majority: %s do not answer".formatted(silentNames));
+        }
+    }
+
+    /** Ratis refuses a change whose new voters are half or more of the result, so some of those are added first. */
+    private void commitVoters(List<Voter> initial, List<Voter> next) throws MembershipException {
+        List<Voter> current = initial;
+        try {
+            while (!VoterSet.isMajorityOf(next, current)) {
+                List<Voter> larger = new ArrayList<>(current);
+                next.stream()
+                        .filter(voter -> !larger.contains(voter))
+                        .findFirst()
+                        .ifPresent(larger::add);
+                replica.changeVoters(current, larger);
+                current = larger;
+            }
+            replica.changeVoters(current, next);
+            LOG.info(
+                    "changed the voters to {}", next.stream().map(Voter::raftId).toList());
+        } catch (IOException e) {
+            throw new MembershipException(
+                    current.equals(initial) ? classifyFailure(e) : Kind.OUTCOME_UNKNOWN,
+                    "the change of members did not complete: " + e.getMessage());
+        }
+    }
+
+    private static Kind classifyFailure(IOException failure) {
+        return switch (failure) {
+            case ReconfigurationInProgressException _, SetConfigurationException _ -> Kind.CHANGE_IN_PROGRESS;
+            case ReconfigurationTimeoutException _ -> Kind.UNSAFE;
+            default -> Kind.OUTCOME_UNKNOWN;
+        };
+    }
+}

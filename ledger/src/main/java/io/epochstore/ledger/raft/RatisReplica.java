@@ -1,0 +1,259 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.ledger.raft.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.raft.RatisStateMachine.CommandResult;
+import io.epochstore.ledger.raft.RatisStateMachine.Proposal;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+
+/** One Ratis server with one group, in the ledger's own types. Thread-safe. */
+final class RatisReplica implements Closeable {
+    /** The command is not in the log, and never will be. */
+    static final class NotAppendedException extends IOException {
+        NotAppendedException(String message) {
+            super(message);
+        }
+    }
+
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+
+    private final Voter self;
+    private final RaftGroupId groupId;
+    private final RatisRpc rpc;
+    private final RatisStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+
+    /** Ratis blocks the proposer while it appends. One thread also keeps the proposals in order. */
+    private final ExecutorService proposer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-proposer").daemon().factory());
+
+    private volatile @Nullable CachedVoterSet cachedVoterSet;
+
+    private record CachedVoterSet(
+            RaftConfiguration configuration, long appliedTerm, VoterSet voterSet, LedgerMembership membership) {}
+
+    RatisReplica(MemberIdentity identity, Path storageDirectory, RatisRpc rpc, RatisStateMachine stateMachine)
+            throws IOException {
+        this.self = identity.voter();
+        this.groupId = RaftGroupId.valueOf(identity.clusterId());
+        this.rpc = rpc;
+        this.stateMachine = stateMachine;
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self.raftId()))
+                .setGroup(RaftGroup.valueOf(groupId, toPeers(identity.founders())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.createProperties(storageDirectory))
+                .setParameters(RatisRpcType.createParameters(rpc))
+                .setStateMachine(stateMachine)
+                .build();
+        division = server.getDivision(groupId);
+    }
+
+    /** Loads the snapshot and the log. */
+    void start() throws IOException {
+        try {
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw new IOException(describeDamage(cause.getMessage()), e);
+        }
+        long firstIndex = division.getRaftLog().getStartIndex();
+        if (firstIndex > getApplied().entry().index() + 1) {
+            throw new IOException(describeDamage("no snapshot precedes the log's first index=" + firstIndex));
+        }
+    }
+
+    Voter getSelf() {
+        return self;
+    }
+
+    /** False once Ratis has closed itself, as it does after a removal or an internal error. */
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    long getTerm() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    /** Whether this member leads and has committed an entry of its term. */
+    boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    @Nullable
+    Voter findLeader() {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        String raftId = leaderId == null ? "" : leaderId.toString();
+        return getVoterSet().listAllVoters().stream()
+                .filter(voter -> voter.raftId().equals(raftId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The newest configuration in the log, which Raft uses whether or not it is committed. */
+    VoterSet getVoterSet() {
+        return refreshVoterSet().voterSet();
+    }
+
+    LedgerMembership getMembership() {
+        return refreshVoterSet().membership();
+    }
+
+    AppliedState getApplied() {
+        return stateMachine.getApplied();
+    }
+
+    /** Takes no lock. Ratis raises it before it acknowledges an entry, and before a leader counts its own copy. */
+    long getDurableIndex() {
+        return Math.max(
+                division.getRaftLog().getFlushIndex(), getApplied().entry().index());
+    }
+
+    EntryId getLastEntry() {
+        EntryId appliedEntry = getApplied().entry();
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        return last == null || last.getIndex() < appliedEntry.index() ? appliedEntry : EntryId.fromTermIndex(last);
+    }
+
+    /** Applies the rest of the log, committed or not, to a private copy of the state, and stops at {@code maxEpoch}. */
+    AppliedState replayLog(long maxEpoch) throws IOException {
+        AppliedState result = getApplied();
+        RaftLog log = division.getRaftLog();
+        for (LogEntryProto entry; (entry = log.get(result.entry().index() + 1)) != null; ) {
+            LedgerState state = entry.hasStateMachineLogEntry()
+                    ? RatisStateMachine.applyEntry(result.state(), entry).state()
+                    : result.state();
+            if (state.getEpoch() > maxEpoch) {
+                break;
+            }
+            result = new AppliedState(new EntryId(entry.getTerm(), entry.getIndex()), state);
+        }
+        return result;
+    }
+
+    /** Fails with {@link NotAppendedException} if the command has no effect. After any other failure it may commit. */
+    CompletableFuture<CommandResult> proposeCommand(Command command) {
+        if (!isLeader()) {
+            return CompletableFuture.failedFuture(new NotAppendedException(self.name() + " is not the leader"));
+        }
+        return CompletableFuture.completedFuture(command)
+                .thenComposeAsync(this::appendCommand, proposer)
+                .orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * Lets the new voters catch up without a vote, and then commits the joint and the new configuration.
+     *
+     * @throws RaftException if Ratis refuses or abandons the change
+     */
+    void changeVoters(List<Voter> expectedVoters, List<Voter> newVoters) throws IOException {
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(toPeers(expectedVoters))
+                .setServersInNewConf(toPeers(newVoters))
+                .build();
+        RaftClientReply reply = server.setConfiguration(
+                new SetConfigurationRequest(clientId, server.getId(), groupId, CallId.getAndIncrement(), arguments));
+        if (!reply.isSuccess()) {
+            throw reply.getException();
+        }
+    }
+
+    void stepDown() throws IOException {
+        server.transferLeadership(new TransferLeadershipRequest(
+                clientId, server.getId(), groupId, CallId.getAndIncrement(), null, COMMIT_TIMEOUT.toMillis()));
+    }
+
+    byte[] handleCall(MemberRequest.CallRatis call) throws IOException {
+        return rpc.handleCall(server, call);
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        proposer.shutdown();
+    }
+
+    private CompletableFuture<CommandResult> appendCommand(Command command) {
+        Proposal proposal = new Proposal(command);
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(groupId)
+                .setCallId(CallId.getAndIncrement())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(proposal)
+                .build();
+        CompletableFuture<RaftClientReply> pendingReply;
+        try {
+            pendingReply = server.submitClientRequestAsync(request);
+        } catch (IOException e) {
+            pendingReply = CompletableFuture.failedFuture(e);
+        }
+        return pendingReply.handle((reply, failure) -> {
+            if (failure == null && reply.getMessage() instanceof CommandResult result) {
+                return result;
+            }
+            String cause = String.valueOf(failure != null ? failure : reply.getException());
+            throw new CompletionException(
+                    proposal.isAppended() ? new IOException(cause) : new NotAppendedException(cause));
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Ratis replaces the immutable configuration when it changes.
+    private CachedVoterSet refreshVoterSet() {
+        long appliedTerm = getApplied().entry().term();
+        RaftConfiguration configuration = division.getRaftConf();
+        CachedVoterSet cached = cachedVoterSet;
+        if (cached == null || cached.configuration() != configuration || cached.appliedTerm() != appliedTerm) {
+            VoterSet voterSet = VoterSet.fromConfiguration(configuration, appliedTerm);
+            cached = new CachedVoterSet(configuration, appliedTerm, voterSet, voterSet.toMembership());
+            cachedVoterSet = cached;
+        }
+        return cached;
+    }
+
+    private static String describeDamage(@Nullable String cause) {
+        return "cannot load the Raft log (%s); if the other members have a majority, empty the data directory and start again"
+                .formatted(cause);
+    }
+
+    private static List<RaftPeer> toPeers(List<Voter> voters) {
+        return voters.stream().map(Voter::toPeer).toList();
+    }
+}

@@ -1,0 +1,106 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.ledger.log.LedgerLog;
+import io.epochstore.ledger.log.LogListener;
+import io.epochstore.ledger.log.LogStatus;
+import io.epochstore.ledger.log.SubmitResult;
+import io.epochstore.ledger.raft.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.Transition;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's view of Raft. It hands applied entries to the event loop, and derives the member's status from what
+ * the loop has received, so that the status never runs ahead of the coordinator's state.
+ */
+final class ReplicatedLog implements LedgerLog {
+    private final EventLoop loop;
+    private final RatisReplica replica;
+
+    /** Written on the loop, under this object's monitor. */
+    private volatile EntryId deliveredEntry = EntryId.NONE;
+
+    private volatile long catchUpIndex = Long.MAX_VALUE;
+    private volatile boolean isCaughtUp;
+
+    ReplicatedLog(EventLoop loop, RatisReplica replica) {
+        this.loop = loop;
+        this.replica = replica;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback receives every failure.
+    public void submitCommand(Command command, Consumer<SubmitResult> callback) {
+        if (!isLeader()) {
+            loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
+            return;
+        }
+        replica.proposeCommand(command)
+                .<SubmitResult>thenApply(result -> new SubmitResult.Committed(result.outcome()))
+                .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException
+                        ? new SubmitResult.NotLeader()
+                        : new SubmitResult.Unknown(String.valueOf(failure.getCause())))
+                .thenAccept(result -> loop.execute(() -> callback.accept(result)));
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        Voter leader = replica.findLeader();
+        return new LogStatus(
+                replica.getSelf().name(),
+                leader == null ? null : leader.name(),
+                isLeader(),
+                isCaughtUp(),
+                replica.getDurableIndex(),
+                replica.getMembership());
+    }
+
+    /** Whether this member is a voter and has applied an entry that was committed after its start. */
+    boolean isCaughtUp() {
+        if (!isCaughtUp
+                && deliveredEntry.index() >= catchUpIndex
+                && replica.getVoterSet().voters().contains(replica.getSelf())) {
+            isCaughtUp = true;
+        }
+        return isCaughtUp;
+    }
+
+    /** Sets the index of an entry that was committed after this member's start. */
+    void setCatchUpIndex(long index) {
+        catchUpIndex = index;
+    }
+
+    /** Passes an applied entry to {@code listener} on the loop. Called in log order. */
+    void deliverEntry(LogListener listener, AppliedState applied, @Nullable Transition transition) {
+        loop.execute(() -> {
+            if (transition != null) {
+                listener.acceptTransition(applied.entry().index(), transition);
+            } else {
+                listener.acceptState(applied.entry().index(), applied.state());
+            }
+            synchronized (this) {
+                deliveredEntry = applied.entry();
+                notifyAll();
+            }
+        });
+    }
+
+    /** Waits until the loop has received the entry at {@code index}. Returns false at {@code deadlineNanos}. */
+    synchronized boolean awaitDelivery(long index, long deadlineNanos) throws InterruptedException {
+        while (deliveredEntry.index() < index) {
+            long remainingNanos = deadlineNanos - loop.readNanos();
+            if (remainingNanos <= 0) {
+                return false;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        }
+        return true;
+    }
+
+    private boolean isLeader() {
+        return isCaughtUp() && replica.isLeader() && deliveredEntry.term() == replica.getTerm();
+    }
+}
