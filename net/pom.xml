@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochstore-net</artifactId>
-  <description>Netty implementations of the runtime interfaces: event loop, RPC, datagrams, HTTP and TLS.</description>
+  <description>Netty implementations of the runtime interfaces: event loop, RPC, datagrams and TLS.</description>
 
   <dependencies>
     <dependency>
@@ -27,6 +27,11 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -160,7 +160,12 @@ final class ClientConnection extends FramedConnection {
     @Override
     void handleDisconnect(@Nullable Throwable cause) {
         switch (cause) {
-            case null -> close(ErrorCode.UNREACHABLE, "the server closed the connection");
+            case null ->
+                close(
+                        ErrorCode.UNREACHABLE,
+                        isEstablished()
+                                ? "the server closed the connection"
+                                : "the server closed the connection in the handshake; check that both ends agree on TLS");
             case SslHandshakeTimeoutException _ -> close(ErrorCode.UNREACHABLE, "the TLS handshake timed out");
             case SSLHandshakeException e ->
                 close(ErrorCode.UNAUTHORIZED, "the TLS handshake failed: " + e.getMessage());

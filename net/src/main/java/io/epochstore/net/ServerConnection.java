@@ -42,6 +42,9 @@ final class ServerConnection extends FramedConnection {
     /** Charged for every request, so that the limits bound the number of small requests too. */
     private static final int REQUEST_OVERHEAD_BYTES = 2048;
 
+    /** Above the mean and below the maximum, which would let 250 disk reads block a connection's cached reads. */
+    private static final int INLINE_READ_BYTES = Limits.MAX_INLINE_BYTES / 4;
+
     private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Longer than a client's, so that the client closes first and never sends into a closed socket. */
@@ -239,9 +242,11 @@ final class ServerConnection extends FramedConnection {
 
     /** A small request for a large response is charged for it in advance. */
     private static int estimateResponseBytes(Request request) {
-        if (request instanceof Read read) {
-            return Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
-        }
-        return request instanceof SyncRequest.FetchBlobs ? Limits.CHUNK_BYTES : 0;
+        return switch (request) {
+            case ReadInline _ -> INLINE_READ_BYTES;
+            case Read read -> Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
+            case SyncRequest.FetchBlobs _ -> Limits.CHUNK_BYTES;
+            default -> 0;
+        };
     }
 }

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class ExistenceCheck extends LookupOperation {
 
     private static final int MAX_CONCURRENT_COMPLETIONS = 16;
 
+    /** How long a pending answer or a newer map is awaited before a write is completed, which costs far more. */
+    private static final long COMPLETION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final class Entry {
         final Digest digest;
         Verdict verdict = Verdict.UNDECIDED;
@@ -44,8 +48,8 @@ final class ExistenceCheck extends LookupOperation {
         @Nullable
         ReplicaAnswers answers;
 
-        /** False once the entry has a verdict or its write is being completed. */
         boolean isOpen = true;
+        boolean isCompleting;
 
         Entry(Digest digest) {
             this.digest = digest;
@@ -64,6 +68,7 @@ final class ExistenceCheck extends LookupOperation {
     private int runningCompletionCount;
     private int remainingCount;
     private long routedEpoch;
+    private boolean mayCompleteEarly;
 
     /** Creates a check whose {@code callback} gets a verdict for each digest and, at the deadline, the cause. */
     ExistenceCheck(
@@ -94,6 +99,7 @@ final class ExistenceCheck extends LookupOperation {
     @Override
     void handleTick() {
         permitFreshEpochRetry();
+        mayCompleteEarly = context.loop.readNanos() - startNanos >= COMPLETION_DELAY_NANOS;
         for (Entry entry : entries) {
             if (entry.isOpen && entry.answers != null) {
                 entry.answers.resetFailures();
@@ -123,11 +129,14 @@ final class ExistenceCheck extends LookupOperation {
             return;
         }
         queueQuestions(entry, answers, isStalled());
-        if (answers.expectsPromptAnswer() && !isStalled()) {
+        boolean expectsNews = answers.expectsPromptAnswer()
+                || context.router.isMapBehind()
+                || routedEpoch != context.router.getEpoch();
+        if (entry.isCompleting || (expectsNews && !mayCompleteEarly)) {
             return;
         }
         if (holder != null) {
-            entry.isOpen = false;
+            entry.isCompleting = true;
             queuedCompletions.addLast(new Completion(entry, holder));
         } else if (!answers.isCoveredByAbsent()) {
             queueQuestions(entry, answers, true);
@@ -202,6 +211,9 @@ final class ExistenceCheck extends LookupOperation {
 
     private void startCompletion(Completion completion) {
         Entry entry = completion.entry();
+        if (!entry.isOpen) {
+            return;
+        }
         runningCompletionCount++;
         new ReadOperation(context, new ReadQuery.Inline(entry.digest), completion.holder(), (result, holder) -> {
                     if (result instanceof GetResult.Found found) {
@@ -229,9 +241,11 @@ final class ExistenceCheck extends LookupOperation {
     }
 
     private void decideEntry(Entry entry, Verdict verdict) {
-        entry.isOpen = false;
-        entry.verdict = verdict;
-        remainingCount--;
+        if (entry.isOpen) {
+            entry.isOpen = false;
+            entry.verdict = verdict;
+            remainingCount--;
+        }
     }
 
     private void finish(@Nullable Failed cause) {

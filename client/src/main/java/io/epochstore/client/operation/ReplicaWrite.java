@@ -188,6 +188,10 @@ final class ReplicaWrite {
             uploadId = operation.context.loop.getRandom().nextLong();
             stagedByteCount = 0;
         }
+        // Within the first window a node cannot tell a resumed upload that it has lost from reordered chunks.
+        if (stagedByteCount < (long) Limits.UPLOAD_WINDOW_CHUNKS * Limits.CHUNK_BYTES) {
+            stagedByteCount = 0;
+        }
         StagingSink sink = new StagingSink(uploadId, stagedByteCount);
         upload = new ChunkPipeline(operation.context, operation.source, null, sink, Limits.UPLOAD_WINDOW_CHUNKS);
         upload.start(stagedByteCount, size, error -> handleUploadEnd(error, sink.hasNodeFailed));

@@ -1,0 +1,135 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.RpcServer;
+import io.epochstore.net.ServerConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The public API, on real sockets and threads. */
+class EpochstoreClientTest {
+    private static final Digest ABSENT = new Digest(1, 2, 3, 4);
+
+    private final List<Throwable> serverErrors = Collections.synchronizedList(new ArrayList<>());
+    private final NettyEventLoop serverLoop = new NettyEventLoop("replicas", serverErrors::add);
+    private final List<RpcServer> servers = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private volatile ClusterMap map;
+    private EpochstoreClient client;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startReplicas() {
+        List<ScriptedReplica> replicas = IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> new ScriptedReplica(id, () -> map))
+                .toList();
+        for (ScriptedReplica replica : replicas) {
+            String name = "node-" + replica.nodeId;
+            servers.add(RpcServer.start(
+                    serverLoop, new ServerConfig(new UUID(0, 1), name, "127.0.0.1", 0, null, false), replica));
+            endpoints.add(new Endpoint(name, "127.0.0.1", servers.getLast().getPort()));
+        }
+        map = ScriptedReplica.createMap(1, endpoints, ScriptedReplica.createFirstAssignment());
+        serverLoop.execute(() -> replicas.forEach(replica -> replica.history.adoptSnapshot(map)));
+        client = EpochstoreClient.builder()
+                .seeds("127.0.0.1:" + servers.getFirst().getPort())
+                .threadCount(2)
+                .timeout(Duration.ofSeconds(30))
+                .build();
+    }
+
+    @AfterEach
+    void stopReplicas() {
+        client.close();
+        serverLoop.close();
+        assertThat(serverErrors).isEmpty();
+    }
+
+    @Test
+    void servesConcurrentCallers() {
+        IntStream.range(0, 500).parallel().forEach(seed -> {
+            byte[] content = createContent(seed, seed * 200);
+            Digest digest = client.put(content).digest();
+            assertThat(client.get(digest)).isEqualTo(content);
+            assertThat(client.getSize(digest)).isEqualTo(content.length);
+            assertThat(client.findMissing(List.of(digest, ABSENT)).missing()).containsExactly(ABSENT);
+        });
+    }
+
+    @Test
+    void transfersAFileWhileAReplicaIsDown() throws IOException {
+        byte[] content = createContent(1, 12 * Limits.CHUNK_BYTES + 3);
+        Path input = Files.write(directory.resolve("input"), content);
+        Path output = directory.resolve("output");
+        servers.getLast().close();
+
+        Digest digest = client.putAsync(input).join().digest();
+
+        assertThat(client.getAsync(digest, output).join()).isEqualTo(content.length);
+        assertThat(Files.mismatch(input, output)).isEqualTo(-1);
+        assertThat(client.getRange(digest, 5, 10)).isEqualTo(Arrays.copyOfRange(content, 5, 15));
+    }
+
+    @Test
+    void failedDownloadLeavesTheFileUnchanged() throws IOException {
+        Path output = Files.writeString(directory.resolve("output"), "old");
+
+        assertThatThrownBy(() -> client.get(ABSENT, output)).isInstanceOf(BlobNotFoundException.class);
+
+        assertThat(directory.toFile().list()).containsExactly("output");
+        assertThat(output).hasContent("old");
+    }
+
+    @Test
+    void refusesWhatIsNotARegularFile() {
+        assertThatThrownBy(() -> client.put(directory))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("not a regular file");
+        assertThatThrownBy(() -> client.put(directory.resolve("missing")))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("missing");
+    }
+
+    @Test
+    void refusesABlockingCallOnItsOwnThread() {
+        var future = CompletableFuture.supplyAsync(
+                () -> client.get(ABSENT), client.listLoops().getFirst().eventLoop());
+
+        assertThatThrownBy(future::join).hasCauseInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void closeFailsPendingAndLaterOperations() {
+        servers.forEach(RpcServer::close);
+        CompletableFuture<byte[]> pending = client.getAsync(ABSENT);
+
+        client.close();
+
+        assertThatThrownBy(pending::join).hasCauseInstanceOf(OperationFailedException.class);
+        assertThatThrownBy(() -> client.get(ABSENT)).hasMessageContaining("closed");
+    }
+}

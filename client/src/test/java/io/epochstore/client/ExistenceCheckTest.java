@@ -1,0 +1,99 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExistenceCheckTest {
+    private static final Digest ABSENT = new Digest(1, 2, 3, 4);
+    private static final ExistenceResult ALL_SAVED = new ExistenceResult.Checked(List.of(), List.of());
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @Test
+    void checksTheLargestBatchInOrderWithoutWriting() {
+        List<Digest> digests = new ArrayList<>();
+        List<Digest> expectedMissing = new ArrayList<>();
+        for (int index = 0; index < Limits.MAX_BATCH_DIGESTS; index++) {
+            byte[] content = createContent(index, 8);
+            digests.add(index % 3 == 0 ? Digest.compute(content) : cluster.storeBlob(content, 1, 2 + index % 2));
+            if (index % 3 == 0) {
+                expectedMissing.add(digests.getLast());
+            }
+        }
+
+        assertThat(cluster.findMissing(digests)).isEqualTo(new ExistenceResult.Checked(expectedMissing, List.of()));
+        assertThat(cluster.countRequests(Request.class)).isEqualTo(cluster.countRequests(CheckDigests.class));
+
+        digests.add(ABSENT);
+        ScriptedCluster.assertFailed(cluster.findMissing(digests), ErrorCode.TOO_LARGE);
+        assertThat(cluster.findMissing(List.of())).isEqualTo(ALL_SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000, 3 * Limits.CHUNK_BYTES})
+    void completesAWriteFromItsOnlyHolder(int size) {
+        Digest digest = cluster.storeBlob(createContent(1, size), 2);
+        cluster.getLoop(3).kill();
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2);
+    }
+
+    @Test
+    void copiesOutsideTheCurrentSetDoNotCountAsSaved() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2);
+        cluster.commitEpoch(3, 4, 5, false);
+        cluster.publishMap(1, 2, 3, 4, 5);
+        cluster.failRequests(Put.class, ErrorCode.NO_SPACE, 3, 4, 5);
+        assertThat(cluster.findMissing(List.of(digest)))
+                .isEqualTo(new ExistenceResult.Checked(List.of(digest), List.of(digest)));
+
+        cluster.replicas.forEach(replica -> replica.override = _ -> null);
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+        cluster.waitUntilIdle();
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void decidesPromptlyWithAPausedMember() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2, 3);
+        cluster.getLoop(1).pause();
+
+        assertThat(cluster.findMissing(List.of(digest, ABSENT)))
+                .isEqualTo(new ExistenceResult.Checked(List.of(ABSENT), List.of()));
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(5));
+    }
+
+    @Test
+    void leavesADigestUndecidedWithoutACover() {
+        cluster.getLoop(1).kill();
+        cluster.getLoop(2).pause();
+
+        assertThat(cluster.findMissing(List.of(ABSENT)))
+                .isEqualTo(new ExistenceResult.Checked(List.of(ABSENT), List.of(ABSENT)));
+    }
+
+    @Test
+    void startsAgainInANewEpochWithoutWriting() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2, 3);
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(2, 3);
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+        assertThat(cluster.client.getEpoch()).isEqualTo(2);
+        assertThat(cluster.countRequests(Put.class)).isZero();
+    }
+}

@@ -1,0 +1,181 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedCluster.assertFailed;
+import static io.epochstore.client.ScriptedCluster.assertFound;
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Request.Ping;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadTest {
+    private static final GetResult NOT_FOUND = new GetResult.NotFound();
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final byte[] content = createContent(1, 1000);
+    private final Digest digest = Digest.compute(content);
+
+    @AfterEach
+    void checkNoOperationLeaks() {
+        cluster.waitUntilIdle();
+    }
+
+    @Test
+    void readsInOneHopAndSpreadsOverTheReplicas() {
+        cluster.storeBlob(content, 1, 2, 3);
+
+        IntStream.range(0, 300).forEach(_ -> assertFound(cluster.get(digest), content));
+
+        assertThat(cluster.countRequests(Request.class)).isEqualTo(300);
+        assertThat(cluster.replicas.subList(0, 3)).allMatch(replica -> replica.requests.size() > 70);
+    }
+
+    @Test
+    void answersNotFoundFromThreeMembersWithoutTheLedger() {
+        assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
+        assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(3);
+        assertThat(cluster.countRequests(GetFreshEpoch.class)).isZero();
+    }
+
+    @Test
+    void needsAFreshEpochWhenAMemberIsDown() {
+        cluster.getLoop(3).kill();
+        assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
+
+        cluster.failRequests(GetFreshEpoch.class, ErrorCode.NO_QUORUM, 1, 2);
+        assertFailed(cluster.get(digest), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void neverAnswersNotFoundFromOneMember() {
+        cluster.getLoop(2).kill();
+        cluster.getLoop(3).pause();
+
+        assertFailed(cluster.get(digest), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void neverAnswersNotFoundFromTwoMembersOnAnOldMap() {
+        cluster.getLoop(3).kill();
+        cluster.commitEpoch(3, 4, 5, true);
+        cluster.publishMap(4, 5);
+        cluster.storeBlob(content, 4, 5);
+
+        assertFound(cluster.get(digest), content);
+    }
+
+    @Test
+    void discardsAnswersWhenANodeReportsANewerEpoch() {
+        cluster.commitEpoch(3, 4, 5, false);
+        cluster.publishMap(3, 4, 5);
+        cluster.storeBlob(content, 4, 5);
+
+        assertFound(cluster.get(digest), content);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(10));
+    }
+
+    @Test
+    void needsACoverOfEveryPreviousSet() {
+        cluster.storeBlob(content, 1, 2);
+        cluster.commitEpoch(3, 4, 5, false);
+        cluster.publishMap(1, 2, 3, 4, 5);
+        assertFound(cluster.get(digest), content);
+
+        cluster.getLoop(1).kill();
+        cluster.getLoop(2).kill();
+        assertFailed(cluster.get(digest), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void treatsDamagedCopiesAndWrongBytesAsUnknown() {
+        cluster.getReplica(1).blobs.put(digest, createContent(2, 1000));
+        cluster.failRequests(ReadInline.class, ErrorCode.DAMAGED_COPY, 2);
+        assertFailed(cluster.get(digest), ErrorCode.UNAVAILABLE);
+
+        cluster.storeBlob(content, 3);
+        IntStream.range(0, 20).forEach(_ -> assertFound(cluster.get(digest), content));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pause", "kill", "isolate"})
+    void failedReplicaCostsOnlyMilliseconds(String fault) {
+        cluster.storeBlob(content, 1, 2, 3);
+        switch (fault) {
+            case "pause" -> cluster.getLoop(1).pause();
+            case "kill" -> cluster.getLoop(1).kill();
+            default -> cluster.network.isolate(cluster.endpoints.getFirst());
+        }
+
+        for (int index = 0; index < 3000; index++) {
+            if (index % 10 == 0) {
+                assertThat(cluster.get(new Digest(index, 0, 0, 0))).isEqualTo(NOT_FOUND);
+            } else {
+                assertFound(cluster.get(digest), content);
+            }
+            assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(index < 20 ? 6 : 3));
+        }
+    }
+
+    @Test
+    void returnsToARecoveredNodeAfterAProbe() {
+        cluster.storeBlob(content, 1, 2, 3);
+        ScriptedReplica replica = cluster.getReplica(1);
+        cluster.getLoop(1).pause();
+        IntStream.range(0, 1000).forEach(_ -> cluster.get(digest));
+        cluster.getLoop(1).resume();
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(replica.countRequests(ReadInline.class)).isEqualTo(1);
+        replica.requests.clear();
+
+        IntStream.range(0, 100).forEach(_ -> cluster.get(digest));
+
+        assertThat(replica.requests.getFirst()).isInstanceOf(Ping.class);
+        assertThat(replica.countRequests(ReadInline.class)).isGreaterThan(15);
+    }
+
+    @Test
+    void usesSuspectedNodesOnlyAsALastResort() {
+        cluster.storeBlob(content, 1, 2, 3);
+        cluster.suspectedNodeIds.addAll(List.of(1, 2));
+        IntStream.range(0, 50).forEach(_ -> cluster.get(digest));
+        assertThat(cluster.getReplica(3).requests).hasSize(50);
+
+        cluster.getLoop(3).kill();
+        assertFound(cluster.get(digest), content);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(2));
+    }
+
+    @Test
+    void readsFromASeedWithoutAnyMap() {
+        cluster.storeBlob(content, 5);
+        cluster.failRequests(GetMap.class, ErrorCode.UNAVAILABLE, 1, 2, 3, 4, 5);
+        ProtocolClient client = cluster.createClient("new", new ClientConfig(cluster.endpoints));
+
+        assertFound(cluster.await(callback -> client.get(digest, callback)), content);
+        assertFailed(
+                cluster.<GetResult>await(callback -> client.get(new Digest(0, 0, 0, 0), callback)),
+                ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void findsTheClusterThroughItsOnlyLiveSeed() {
+        cluster.storeBlob(content, 2);
+        List.of(1, 3, 4, 5).forEach(nodeId -> cluster.getLoop(nodeId).kill());
+        ProtocolClient client = cluster.createClient("new", new ClientConfig(cluster.endpoints));
+
+        assertFound(cluster.await(callback -> client.get(digest, callback)), content);
+        assertThat(client.getEpoch()).isEqualTo(1);
+    }
+}

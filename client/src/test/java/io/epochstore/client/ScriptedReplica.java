@@ -1,0 +1,196 @@
+package io.epochstore.client;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Request.Ping;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.FreshEpoch;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.core.message.Response.Pong;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.settings.Settings;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** An in-memory storage node that follows the replica's side of P3 and P6, unless a test overrides its answers. */
+final class ScriptedReplica implements RequestHandler {
+    final int nodeId;
+    final Map<Digest, byte[]> blobs = new HashMap<>();
+    final List<Request> requests = new ArrayList<>();
+    final Map<Long, NavigableMap<Long, byte[]>> uploads = new HashMap<>();
+    final MapHistory history = new MapHistory();
+
+    /** Returns the response to a request, or null for the normal one. */
+    Function<Request, Response> override = _ -> null;
+
+    private final Supplier<ClusterMap> ledger;
+
+    ScriptedReplica(int nodeId, Supplier<ClusterMap> ledger) {
+        this.nodeId = nodeId;
+        this.ledger = ledger;
+    }
+
+    /** Returns a map of two partitions that both have {@code assignment}. Node IDs start at 1. */
+    static ClusterMap createMap(long epoch, List<Endpoint> endpoints, Assignment assignment) {
+        UUID id = new UUID(0, 1);
+        List<NodeInfo> nodes = IntStream.range(0, endpoints.size())
+                .mapToObj(index -> new NodeInfo(
+                        index + 1,
+                        new NodeProfile(endpoints.get(index), "", "rack", "host", 1),
+                        id,
+                        1,
+                        1,
+                        NodeState.ACTIVE,
+                        NodeHealth.UP,
+                        0))
+                .toList();
+        return new ClusterMap(id, epoch, 1, Settings.DEFAULTS, nodes, List.of(assignment, assignment), List.of());
+    }
+
+    /** Returns an assignment to nodes 1, 2 and 3, which are full holders. */
+    static Assignment createFirstAssignment() {
+        List<SyncedEpoch> synced = List.of(new SyncedEpoch(1, 1), new SyncedEpoch(2, 1), new SyncedEpoch(3, 1));
+        return new Assignment(ReplicaSet.createCurrent(1, 2, 3, 1), List.of(), synced, List.of(), 1);
+    }
+
+    static byte[] createContent(long seed, int size) {
+        byte[] content = new byte[size];
+        new SplittableRandom(seed).nextBytes(content);
+        return content;
+    }
+
+    long countRequests(Class<? extends Request> type) {
+        return requests.stream().filter(type::isInstance).count();
+    }
+
+    @Override
+    public void handleRequest(Request request, Consumer<Response> responder) {
+        requests.add(request);
+        Response response = override.apply(request);
+        responder.accept(response != null ? response : createResponse(request));
+    }
+
+    private Response createResponse(Request request) {
+        return switch (request) {
+            case GetMap getMap -> history.createUpdate(getMap.afterEpoch());
+            case Ping _ -> new Pong(history.getEpoch(), 1);
+            case GetFreshEpoch _ -> new FreshEpoch(ledger.get().epoch());
+            case ReadInline(long epoch, Digest digest) -> {
+                boolean isLarge = blobs.containsKey(digest) && blobs.get(digest).length > Limits.MAX_INLINE_BYTES;
+                yield readRange(new Read(epoch, digest, 0, isLarge ? 0 : Limits.MAX_INLINE_BYTES));
+            }
+            case Read read -> readRange(read);
+            case Put put -> writeBlob(put.epoch(), put.digest(), put.content());
+            case Commit commit ->
+                writeBlob(
+                        commit.epoch(),
+                        commit.digest(),
+                        blobs.getOrDefault(commit.digest(), joinUpload(commit.uploadId())));
+            case StageChunk chunk -> stageChunk(chunk);
+            case CheckDigests check ->
+                new Holdings(
+                        catchUp(check.epoch()),
+                        check.digests().stream().map(this::getHolding).toList());
+            default -> new Failure(ErrorCode.INVALID_REQUEST, "not a client request");
+        };
+    }
+
+    private long catchUp(long epoch) {
+        if (epoch > history.getEpoch()) {
+            history.adoptSnapshot(ledger.get());
+        }
+        return history.getEpoch();
+    }
+
+    private Response readRange(Read read) {
+        byte[] content = blobs.get(read.digest());
+        if (content == null) {
+            return new Absent(catchUp(read.epoch()));
+        }
+        int endIndex = (int) Math.min(content.length, read.offset() + read.maxLength());
+        return new Content(
+                history.getEpoch(), content.length, Arrays.copyOfRange(content, (int) read.offset(), endIndex));
+    }
+
+    private Response writeBlob(long epoch, Digest digest, byte[] content) {
+        if (epoch != catchUp(epoch)) {
+            return new Failure(ErrorCode.STALE_EPOCH, history.getEpoch(), "stale");
+        }
+        if (!isCurrentMember()) {
+            return new Failure(ErrorCode.NOT_REPLICA, epoch, "not a replica");
+        }
+        if (content == null) {
+            return new Failure(ErrorCode.CONTENT_NEEDED, epoch, "no copy");
+        }
+        if (!Digest.compute(content).equals(digest)) {
+            return new Failure(ErrorCode.DIGEST_MISMATCH, epoch, "mismatch");
+        }
+        return new Stored(epoch, blobs.put(digest, content) != null);
+    }
+
+    private Response stageChunk(StageChunk chunk) {
+        if (!uploads.containsKey(chunk.uploadId())
+                && chunk.offset() / Limits.CHUNK_BYTES >= Limits.UPLOAD_WINDOW_CHUNKS) {
+            return new Failure(ErrorCode.CONTENT_NEEDED, "dropped");
+        }
+        uploads.computeIfAbsent(chunk.uploadId(), _ -> new TreeMap<>()).put(chunk.offset(), chunk.content());
+        return Response.DONE;
+    }
+
+    private byte[] joinUpload(long uploadId) {
+        if (!uploads.containsKey(uploadId)) {
+            return null;
+        }
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        uploads.get(uploadId).values().forEach(content::writeBytes);
+        return content.toByteArray();
+    }
+
+    private Holding getHolding(Digest digest) {
+        if (!blobs.containsKey(digest)) {
+            return Holding.ABSENT;
+        }
+        return isCurrentMember() ? Holding.ACKNOWLEDGED : Holding.HELD;
+    }
+
+    private boolean isCurrentMember() {
+        return history.findMap().getAssignment(0).current().contains(nodeId);
+    }
+}

@@ -1,0 +1,258 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedCluster.assertFailed;
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.testkit.NetworkConditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteTest {
+    private static final int LARGE_BYTES = 20 * Limits.CHUNK_BYTES + 5;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final byte[] content = createContent(1, 1000);
+    private final Digest digest = Digest.compute(content);
+
+    @AfterEach
+    void checkNoOperationLeaks() {
+        cluster.waitUntilIdle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 65_536, 65_537, 1 << 20, (1 << 20) + 1, LARGE_BYTES})
+    void storesThreeCopiesAndReportsDuplicates(int size) {
+        byte[] blob = createContent(size, size);
+        Digest expectedDigest = Digest.compute(blob);
+
+        assertThat(cluster.put(blob)).isEqualTo(new PutResult.Saved(expectedDigest, size, 1, false));
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.listHolders(expectedDigest)).containsExactly(1, 2, 3);
+        assertThat(cluster.put(blob)).isEqualTo(new PutResult.Saved(expectedDigest, size, 1, true));
+    }
+
+    @Test
+    void sendsLargeContentOnlyToReplicasThatLackIt() {
+        byte[] blob = createContent(2, 100_000);
+        cluster.storeBlob(blob, 1, 2);
+
+        cluster.put(blob);
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.countRequests(Put.class)).isEqualTo(1);
+        assertThat(cluster.getReplica(3).countRequests(Put.class)).isEqualTo(1);
+    }
+
+    @Test
+    void neverCombinesAcknowledgmentsOfDifferentEpochs() {
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(2);
+        cluster.getLoop(3).kill();
+        cluster.getReplica(1).override = request -> switch (request) {
+            case Put put when put.epoch() == 1 -> null;
+            default -> new Failure(ErrorCode.UNAVAILABLE, "behind");
+        };
+
+        assertFailed(cluster.put(content), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2);
+    }
+
+    @Test
+    void fetchesTheMapOnceForManyStaleWrites() {
+        cluster.commitEpoch(1, 2, 4, false);
+        cluster.publishMap(1, 2, 3, 4);
+        List<PutResult> results = new ArrayList<>();
+
+        IntStream.range(0, 200).forEach(seed -> cluster.client.put(createContent(seed, 10), results::add));
+        cluster.waitUntilIdle();
+
+        assertThat(results)
+                .hasSize(200)
+                .allMatch(result -> result instanceof PutResult.Saved saved && saved.epoch() == 2);
+        assertThat(cluster.countRequests(GetMap.class)).isEqualTo(1);
+        assertThat(cluster.getReplica(4).blobs).hasSize(200);
+    }
+
+    @Test
+    void fetchesTheMapElsewhereIfItsSourceDoesNotAnswer() {
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(1, 2, 3, 4, 5);
+        List<Object> dropped = new ArrayList<>();
+        cluster.network.setMessageFilter(
+                (_, _, message) -> message instanceof GetMap && dropped.isEmpty() && dropped.add(message));
+
+        assertThat(cluster.put(content)).isInstanceOf(PutResult.Saved.class);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(25));
+    }
+
+    @Test
+    void resendsTheThirdCopyAfterAStaleEpoch() {
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(3);
+        cluster.getLoop(3).pause();
+
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 1, false));
+        cluster.getLoop(3).resume();
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void pausedReplicaNeitherDelaysWritesNorFillsMemory() {
+        cluster.getLoop(3).pause();
+
+        for (int seed = 0; seed < 600; seed++) {
+            assertThat(cluster.put(createContent(seed, Limits.MAX_INLINE_BYTES)))
+                    .isInstanceOf(PutResult.Saved.class);
+            assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(2));
+        }
+
+        assertThat(cluster.client.getOperationCount()).isEqualTo((16 << 20) / Limits.MAX_INLINE_BYTES);
+    }
+
+    @Test
+    void commitsAStagedUploadInANewEpochWithoutResendingIt() {
+        cluster.getReplica(1).override = request -> {
+            if (request instanceof StageChunk chunk && chunk.offset() == 10L * Limits.CHUNK_BYTES) {
+                cluster.commitEpoch(1, 2, 3, true);
+                cluster.publishMap(1, 2, 3);
+            }
+            return null;
+        };
+
+        assertThat(((PutResult.Saved) cluster.put(createContent(3, LARGE_BYTES))).epoch())
+                .isEqualTo(2);
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.countRequests(StageChunk.class)).isEqualTo(3 * 21);
+    }
+
+    @Test
+    void restartsAnUploadThatTheNodeHasDropped() {
+        cluster.getLoop(3).kill();
+        ScriptedReplica replica = cluster.getReplica(1);
+        replica.override = request -> {
+            if (request instanceof StageChunk chunk && chunk.offset() == 18L * Limits.CHUNK_BYTES) {
+                replica.uploads.clear();
+                replica.override = _ -> null;
+            }
+            return null;
+        };
+        byte[] blob = createContent(4, LARGE_BYTES);
+
+        assertThat(cluster.put(blob)).isInstanceOf(PutResult.Saved.class);
+        assertThat(cluster.listHolders(Digest.compute(blob))).containsExactly(1, 2);
+    }
+
+    @Test
+    void succeedsOnALossyNetwork() {
+        cluster.network.setConditions(NetworkConditions.RELIABLE.withLoss(0.02).withDuplication(0.05));
+
+        for (int seed = 0; seed < 200; seed++) {
+            byte[] blob = createContent(seed, seed % 50 == 0 ? 3 * Limits.CHUNK_BYTES : 100);
+            assertThat(cluster.put(blob)).isInstanceOf(PutResult.Saved.class);
+            ScriptedCluster.assertFound(cluster.get(Digest.compute(blob)), blob);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NO_QUORUM", "NO_SPACE", "UNAUTHORIZED"})
+    void reportsTheMostTellingErrorAtTheDeadline(ErrorCode code) {
+        cluster.failRequests(Put.class, code, 1);
+        cluster.getLoop(2).kill();
+
+        assertFailed(cluster.put(content), code);
+        assertThat(cluster.lastLatency).isEqualTo(Duration.ofSeconds(5).plusNanos(250L * content.length));
+    }
+
+    @Test
+    void retriesUntilTheReplicasRecover() {
+        cluster.failRequests(Put.class, ErrorCode.NO_QUORUM, 1, 2, 3);
+        cluster.scheduler.schedule(
+                TimeUnit.SECONDS.toNanos(2), () -> cluster.replicas.forEach(replica -> replica.override = _ -> null));
+
+        assertThat(cluster.put(content)).isInstanceOf(PutResult.Saved.class);
+        assertThat(cluster.lastLatency).isBetween(Duration.ofMillis(2000), Duration.ofMillis(2210));
+    }
+
+    @Test
+    void reportsADigestMismatchAtOnce() {
+        PutResult result = cluster.await(callback -> cluster.client.put(digest, new byte[1], callback));
+
+        assertFailed(result, ErrorCode.DIGEST_MISMATCH);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(2));
+    }
+
+    @Test
+    void doesNotRetryAWriteWithAFixedEpoch() {
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(1, 2, 3);
+
+        assertFailed(putAtEpoch(1), ErrorCode.STALE_EPOCH);
+        assertThat(cluster.listHolders(digest)).isEmpty();
+        assertThat(putAtEpoch(2)).isEqualTo(new PutResult.Saved(digest, content.length, 2, false));
+
+        cluster.failRequests(Put.class, ErrorCode.NO_QUORUM, 1, 2, 3);
+        assertFailed(putAtEpoch(2), ErrorCode.NO_QUORUM);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(2));
+    }
+
+    @Test
+    void reportsASourceErrorAndClosesTheSourceOnce() {
+        List<String> events = new ArrayList<>();
+        BlobSource source = new BlobSource() {
+            @Override
+            public long getSize() {
+                return LARGE_BYTES;
+            }
+
+            @Override
+            public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+                callback.accept(new Failed(ErrorCode.INVALID_REQUEST, "truncated"));
+            }
+
+            @Override
+            public void close() {
+                events.add("closed");
+            }
+        };
+
+        assertFailed(
+                cluster.<PutResult>await(callback -> cluster.client.put(digest, source, callback)),
+                ErrorCode.INVALID_REQUEST);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(events).containsExactly("closed");
+    }
+
+    @Test
+    void refusesOperationsPastTheLimit() {
+        ProtocolClient client =
+                cluster.createClient("limited", new ClientConfig(cluster.endpoints, Duration.ofSeconds(5), 1));
+        client.put(content, _ -> {});
+
+        assertFailed(cluster.<PutResult>await(callback -> client.put(content, callback)), ErrorCode.OVERLOADED);
+    }
+
+    private PutResult putAtEpoch(long epoch) {
+        return cluster.await(
+                callback -> cluster.client.putAtEpoch(epoch, digest, BlobSource.fromBytes(content), callback));
+    }
+}

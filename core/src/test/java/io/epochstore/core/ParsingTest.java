@@ -1,0 +1,40 @@
+package io.epochstore.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.core.settings.Settings;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+class ParsingTest {
+    private static final String EMPTY_HEX = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
+    @Test
+    void parsesADigestInEitherCase() {
+        Digest digest = Digest.compute(new byte[0]);
+
+        assertThat(digest).hasToString(EMPTY_HEX).isEqualTo(Digest.parse(EMPTY_HEX.toUpperCase(Locale.ROOT)));
+        assertThat(digest.getPartition(8)).isEqualTo(0xe3);
+        assertThatThrownBy(() -> Digest.parse("abc")).hasMessageContaining("3 characters");
+        assertThatThrownBy(() -> Digest.parse("g".repeat(64))).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void parsesEndpoints() {
+        assertThat(Endpoint.parse(" node-1=host:7400\r")).isEqualTo(new Endpoint("node-1", "host", 7400));
+        assertThat(Endpoint.parse("[::1]:1")).isEqualTo(new Endpoint(Endpoint.ANY_NAME, "::1", 1));
+        assertThatThrownBy(() -> Endpoint.parse("host:70000")).hasMessageContaining("[NAME=]HOST:PORT");
+    }
+
+    @Test
+    void parsesSettings() {
+        assertThat(Settings.DEFAULTS.withValue("DOWN_TIMEOUT", "500ms").getValue(Setting.DOWN_TIMEOUT))
+                .isEqualTo(500_000_000);
+        assertThatThrownBy(() -> Settings.DEFAULTS.withValue("down_timeout", "soon"))
+                .hasMessageContaining("down_timeout");
+        assertThatThrownBy(() -> Settings.DEFAULTS.withValue("unknown", "1s")).hasMessageContaining("unknown setting");
+    }
+}

@@ -1,0 +1,94 @@
+package io.epochstore.core.codec;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a value of any type that {@link Codecs} supports, so that a new message is tested without being listed. */
+final class SampleValues {
+    private final LongSupplier numbers;
+
+    /** Every number, length and choice in a value is derived from the next of {@code numbers}. */
+    SampleValues(LongSupplier numbers) {
+        this.numbers = numbers;
+    }
+
+    /** Returns the records of a sealed interface in the order of their tags. */
+    static List<Class<?>> listRecordTypes(Class<?> type) {
+        if (!type.isSealed()) {
+            return List.of(type);
+        }
+        return Arrays.stream(type.getPermittedSubclasses())
+                .flatMap(child -> listRecordTypes(child).stream())
+                .sorted(Comparator.comparingInt(
+                        child -> child.getAnnotation(Tag.class).value()))
+                .toList();
+    }
+
+    Object createValue(Type type) {
+        if (type instanceof ParameterizedType generic) {
+            return createCollection(generic);
+        }
+        Class<?> valueType = (Class<?>) type;
+        if (valueType.isRecord()) {
+            return createRecord(valueType);
+        }
+        if (valueType.isEnum()) {
+            return valueType.getEnumConstants()[drawIndex(valueType.getEnumConstants().length)];
+        }
+        long number = numbers.getAsLong();
+        return switch (valueType.getSimpleName()) {
+            case "long", "Long" -> number;
+            case "int", "Integer" -> (int) number;
+            case "boolean" -> number % 2 == 0;
+            case "String" -> "é" + number;
+            case "UUID" -> new UUID(number, ~number);
+            case "byte[]" -> Long.toHexString(number).getBytes(StandardCharsets.UTF_8);
+            default -> throw new IllegalArgumentException("no sample for type=" + type);
+        };
+    }
+
+    private Object createCollection(ParameterizedType type) {
+        Type[] arguments = type.getActualTypeArguments();
+        int size = drawIndex(3);
+        if (arguments.length == 1) {
+            return IntStream.range(0, size)
+                    .mapToObj(_ -> createValue(arguments[0]))
+                    .toList();
+        }
+        NavigableMap<Object, Object> map = new TreeMap<>();
+        IntStream.range(0, size).forEach(_ -> map.put(createValue(arguments[0]), createValue(arguments[1])));
+        return map;
+    }
+
+    private Object createRecord(Class<?> type) {
+        RecordComponent[] components = type.getRecordComponents();
+        Object[] arguments = Arrays.stream(components)
+                .map(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class) && drawIndex(3) == 0
+                        ? null
+                        : createValue(component.getGenericType()))
+                .toArray();
+        try {
+            return type.getDeclaredConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
+                    .newInstance(arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot create type=" + type, e);
+        }
+    }
+
+    private int drawIndex(int bound) {
+        return Math.floorMod(numbers.getAsLong(), bound);
+    }
+}

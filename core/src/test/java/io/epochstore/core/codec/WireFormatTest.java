@@ -1,0 +1,117 @@
+package io.epochstore.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class WireFormatTest {
+    private static final Path GOLDEN_FILE = Path.of("src/test/resources/wire-format.txt");
+    private static final Path ACTUAL_FILE = Path.of("target/wire-format.txt");
+
+    record Format(Class<?> type, Codec<Object> codec) {
+        @Override
+        public String toString() {
+            return type.getSimpleName();
+        }
+    }
+
+    static List<Format> listFormats() {
+        return Stream.of(Request.class, Response.class, ClusterMap.class, MapDelta.class)
+                .flatMap(root -> {
+                    Codec<Object> codec = Codecs.deriveUntyped(root);
+                    return SampleValues.listRecordTypes(root).stream().map(type -> new Format(type, codec));
+                })
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFormats")
+    void decodesWhatItEncodes(Format format) {
+        SplittableRandom random = new SplittableRandom(1);
+        SampleValues samples = new SampleValues(() -> random.nextLong() >> random.nextInt(Long.SIZE));
+        for (int round = 0; round < 30; round++) {
+            Object value = samples.createValue(format.type());
+
+            assertThat(format.codec().decode(format.codec().encode(value)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(value);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFormats")
+    void refusesEveryTruncationAndTrailingBytes(Format format) {
+        byte[] bytes = encodeFixedSample(format);
+        for (int length = 0; length <= bytes.length + 1; length++) {
+            byte[] input = Arrays.copyOf(bytes, length);
+            if (length != bytes.length) {
+                assertThatThrownBy(() -> format.codec().decode(input)).isInstanceOf(DecodeException.class);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFormats")
+    void mutatedInputIsRefusedOrDecodesToAnEncodableValue(Format format) {
+        SplittableRandom random = new SplittableRandom(2);
+        SampleValues samples = new SampleValues(() -> random.nextInt(1000));
+        for (int round = 0; round < 2000; round++) {
+            byte[] bytes = format.codec().encode(samples.createValue(format.type()));
+            random.ints(1 + random.nextInt(4), 0, bytes.length)
+                    .forEach(index -> bytes[index] = (byte) random.nextInt());
+            try {
+                byte[] canonical = format.codec().encode(format.codec().decode(bytes));
+                assertThat(format.codec().encode(format.codec().decode(canonical)))
+                        .isEqualTo(canonical);
+            } catch (DecodeException e) {
+                assertThat(e.getMessage()).isNotBlank();
+            }
+        }
+    }
+
+    @Test
+    void refusesAHugeLengthWithoutAllocatingIt() {
+        assertThatThrownBy(() -> Request.CODEC.decode(HexFormat.of().parseHex("0f01ffffffff07")))
+                .hasMessageContaining("length=2147483647 exceeds");
+    }
+
+    @Test
+    void matchesTheGoldenBytes() throws IOException {
+        List<String> lines = new ArrayList<>();
+        listFormats().forEach(format -> lines.add(format + " " + HexFormat.of().formatHex(encodeFixedSample(format))));
+        Stream.of(ErrorCode.class, Holding.class, NodeState.class, NodeHealth.class)
+                .forEach(type -> lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants())));
+        Files.write(ACTUAL_FILE, lines);
+
+        assertThat(lines)
+                .as("the wire format; after an intended change, copy core/%s to core/%s", ACTUAL_FILE, GOLDEN_FILE)
+                .isEqualTo(Files.readAllLines(GOLDEN_FILE));
+    }
+
+    /** Each number is 1 modulo 3, so every collection has one element and no component is null. */
+    private static byte[] encodeFixedSample(Format format) {
+        Iterator<Long> numbers = Stream.iterate(121L, number -> number + 3).iterator();
+        return format.codec().encode(new SampleValues(numbers::next).createValue(format.type()));
+    }
+}

@@ -1,0 +1,48 @@
+# Client routing, hedging and map changes
+
+## Problem
+
+A paused, killed or silently dropped replica must cost no failed operation, and GET p99 must stay within 10 ms. With 12 nodes,
+one paused node would get 8% of the reads and is in the replica set of 25%, so timeouts and the ledger's `DOWN` decision are far
+too slow. Meanwhile the epoch changes about twice a second, and each change refuses the writes in flight.
+
+The alternatives below were rejected by reasoning, and were not built. The figures are bounds that the client's tests assert on
+simulated time, with a one-way latency of 50 to 500 µs.
+
+## The stale refusal carries only the epoch
+
+A refusal could carry the map delta and save a round trip. But every write in flight is refused by up to three replicas, and a
+delta can list thousands of partitions, so one change would send it hundreds of times to each client. The refusal has only the
+epoch, and the client fetches the deltas once: 200 stale writes cause 1 `GetMap`. New writes wait for that map for up to 10 ms
+instead of earning a refusal.
+
+A strictly single request would stall all writes for its timeout if its source paused just then. A second one starts when the
+first is 8 ms overdue. With the first request dropped, a write takes under 25 ms.
+
+## Reads
+
+- The replica with the fewest pending reads is asked, with ties broken at random. A fixed replica for each digest would use the
+  page cache better, but would put a hot blob on one node. That trade-off is not measured yet.
+- A hedge budget alone runs out when a node pauses. So leaving a node that has answered nothing is failover and is free, and the
+  budget applies only to hedges against nodes that still answer.
+- Pings restore a node, not user reads. A paused node received 1 of 1,000 reads. With a node paused, killed or isolated, each of
+  the first 20 reads takes under 6 ms and every later one under 3 ms, not-found answers included.
+- "Not found" with a member missing needs a ledger read. It starts with the first "absent", in parallel with the other members,
+  and not with the read itself, which would add a request to a quarter of all reads. Nodes batch these reads, so clients do not.
+- Operations share one timer for their first tick, since nearly all finish before it.
+
+## The third copy
+
+Bounding all bytes in flight to a node would skip third copies on a healthy cluster under large writes, and sync would have to
+copy them. Only the writes that have already returned are outside the caller's control, so only they count toward the node's
+limit of 16 MiB.
+
+Each replica's upload reads the source by itself. Sharing chunks would save reads from the page cache, but would tie the two
+fast replicas to the slow one. The write owns its source, so that a large third copy can finish after the call has returned.
+
+## Mistakes found in review
+
+- An existence check first completed a write whenever a digest had one acknowledgment after about 15 ms. A large batch takes
+  longer than that by itself, and would have rewritten saved blobs. It now waits up to 200 ms for pending answers or a newer map.
+- An upload resumed within its first 8 chunks on a restarted node looked like reordered chunks, and would have waited for chunk
+  0 until its deadline. Such an upload now starts again from 0.

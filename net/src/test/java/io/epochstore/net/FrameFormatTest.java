@@ -1,0 +1,104 @@
+package io.epochstore.net;
+
+import static io.epochstore.net.RawConnection.encodeFrame;
+import static io.epochstore.net.RpcFixture.DIGEST;
+import static io.epochstore.net.RpcFixture.ECHO_HANDLER;
+import static io.epochstore.net.RpcFixture.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.runtime.Endpoint;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FrameFormatTest {
+    private static final byte[] PUT_BODY = Request.CODEC.encode(new Put(1, DIGEST, new byte[] {7, 8, 9}));
+
+    private final RpcFixture fixture = new RpcFixture();
+    private final Endpoint server = fixture.startServer(ECHO_HANDLER);
+
+    @AfterEach
+    void checkServerStillAnswers() {
+        assertThat(fixture.pingServer(server)).isEqualTo(Response.DONE);
+        fixture.close();
+    }
+
+    @Test
+    void handshakeHasTheDocumentedBytes() {
+        assertThat(HexFormat.of().formatHex(RawConnection.HELLO))
+                .isEqualTo("00000011" + "0000000000000000" + "45505354" + "0001" + "000000");
+    }
+
+    @Test
+    void parsesAFrameThatArrivesByteByByte() throws IOException {
+        try (RawConnection connection = new RawConnection(server)) {
+            connection.completeHandshake();
+            for (byte next : encodeFrame(5, PUT_BODY)) {
+                connection.writeBytes(new byte[] {next});
+                fixture.pingServer(server);
+            }
+
+            assertThat(((Content) Response.CODEC.decode(connection.readBody(5))).bytes())
+                    .containsExactly(7, 8, 9);
+        }
+    }
+
+    @Test
+    void namesTheCauseOfABadHandshake() throws IOException {
+        byte[] wrongVersion = RawConnection.HELLO.clone();
+        wrongVersion[17] = 2;
+
+        assertRefused(false, wrongVersion, "wireVersion=2, expected 1");
+        assertRefused(false, encodeFrame(1, PUT_BODY), "magic=");
+        assertRefused(false, "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII), "Epochstore protocol");
+    }
+
+    @Test
+    void namesTheCauseOfABadFrame() throws IOException {
+        assertRefused(true, new byte[] {0, 0x20, 0, 1}, "frameBytes=2097153");
+        assertRefused(true, encodeFrame(1, new byte[] {(byte) 200}), "unknown tag=200");
+        assertRefused(true, encodeFrame(1, Arrays.copyOf(PUT_BODY, 10)), "truncated");
+    }
+
+    @Test
+    void survivesMutatedStreams() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        ByteArrayOutputStream valid = new ByteArrayOutputStream();
+        valid.writeBytes(RawConnection.HELLO);
+        IntStream.rangeClosed(1, 4).forEach(requestId -> valid.writeBytes(encodeFrame(requestId, PUT_BODY)));
+        for (int round = 0; round < 500; round++) {
+            byte[] bytes = Arrays.copyOf(valid.toByteArray(), 1 + random.nextInt(valid.size()));
+            random.ints(1 + random.nextInt(3), 0, bytes.length)
+                    .forEach(index -> bytes[index] = (byte) random.nextInt());
+            try (RawConnection connection = new RawConnection(server)) {
+                connection.writeBytes(bytes);
+                connection.shutdownOutput();
+                connection.readToEnd();
+            }
+        }
+        assertThat(fixture.uncaughtExceptions).isEmpty();
+    }
+
+    private void assertRefused(boolean isAfterHandshake, byte[] bytes, String expectedText) throws IOException {
+        try (RawConnection connection = new RawConnection(server)) {
+            if (isAfterHandshake) {
+                connection.completeHandshake();
+            }
+            connection.writeBytes(bytes);
+
+            assertFailure(connection.readStatus().failure(), ErrorCode.INVALID_REQUEST, expectedText);
+            assertThat(connection.readToEnd()).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.epochstore.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.runtime.Endpoint;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+
+/** A blocking socket that speaks the frame format, or breaks it. */
+final class RawConnection implements AutoCloseable {
+    static final byte[] HELLO =
+            encodeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC.encode(new Handshake.Hello(null, "", "")));
+
+    private final Socket socket;
+    private final DataInputStream input;
+
+    RawConnection(Endpoint target) throws IOException {
+        socket = new Socket(target.host(), target.port());
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout((int) RpcFixture.TIMEOUT.toMillis());
+        input = new DataInputStream(socket.getInputStream());
+    }
+
+    static byte[] encodeFrame(long requestId, byte[] body) {
+        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + body.length)
+                .putInt(Long.BYTES + body.length)
+                .putLong(requestId)
+                .put(body)
+                .array();
+    }
+
+    void writeBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    void completeHandshake() throws IOException {
+        writeBytes(HELLO);
+        assertThat(readStatus().failure()).isNull();
+    }
+
+    Handshake.Status readStatus() throws IOException {
+        return Handshake.STATUS_CODEC.decode(readBody(Handshake.FRAME_ID));
+    }
+
+    byte[] readBody(long expectedRequestId) throws IOException {
+        int frameBytes = input.readInt();
+        assertThat(input.readLong()).isEqualTo(expectedRequestId);
+        return input.readNBytes(frameBytes - Long.BYTES);
+    }
+
+    /** Returns all that the server sends until it closes the connection. */
+    byte[] readToEnd() throws IOException {
+        return input.readAllBytes();
+    }
+
+    void shutdownOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
