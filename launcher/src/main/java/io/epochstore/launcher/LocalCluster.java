@@ -139,6 +139,11 @@ public final class LocalCluster implements AutoCloseable {
     public String waitForLeader() {
         AtomicReference<@Nullable String> leader = new AtomicReference<>();
         adminClient.waitUntil("a ledger leader", START_TIMEOUT, () -> {
+            List<ProcessEntry.Ledger> members = getManifest().ledger();
+            if (members.stream()
+                    .allMatch(member -> processes.findProcess(member).isEmpty())) {
+                processes.checkRunning(members.getFirst());
+            }
             ClusterStatus status = adminClient.getStatus();
             String name = status.ledger().leader();
             leader.set(name);
@@ -199,41 +204,30 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts those of the named processes that are not running, and returns once they all listen. */
     public void startProcesses(Collection<String> names) {
-        for (String name : names) {
-            files.updateManifest(manifest -> {
-                ProcessEntry entry = manifest.getProcess(name);
-                return processes.findProcess(entry).isPresent()
-                        ? manifest
-                        : manifest.withPid(
-                                name,
-                                processes
-                                        .startProcess(
-                                                entry,
-                                                manifest.processOptions(),
-                                                files.prepareArguments(manifest, entry))
-                                        .pid());
-            });
-        }
+        launchProcesses(names);
         ClusterManifest manifest = getManifest();
         names.forEach(name -> processes.waitUntilListening(manifest.getProcess(name), START_TIMEOUT));
     }
 
     /** Waits until the named nodes have registered, and the named ledger members have caught up. */
     public void waitUntilReady(Collection<String> names) {
+        waitUntilReady(names, START_TIMEOUT);
+    }
+
+    public void waitUntilReady(Collection<String> names, Duration timeout) {
         try (var probe = new ReadinessProbe(this, processes)) {
-            probe.waitUntilReady(names, START_TIMEOUT);
+            probe.waitUntilReady(names, timeout);
         }
     }
 
     /** Starts every process that is not running, except retired nodes, and returns once the cluster takes writes. */
     public void startAll() {
         ClusterManifest manifest = getManifest();
-        List<String> ledgerNames = listNames(manifest.ledger());
         List<String> nodeNames = new ArrayList<>(listNames(manifest.nodes()));
         if (manifest.nodes().stream().allMatch(node -> node.pid() == 0)) {
             startProcesses(listNames(manifest.listProcesses()));
         } else {
-            startProcesses(ledgerNames);
+            launchProcesses(listNames(manifest.ledger())); // A member that was removed exits again.
             waitForLeader();
             adminClient.listNodes().stream()
                     .filter(node -> node.state() == NodeState.RETIRED)
@@ -241,6 +235,7 @@ public final class LocalCluster implements AutoCloseable {
             startProcesses(nodeNames);
         }
         waitUntilReady(nodeNames);
+        waitUntilReady(adminClient.listMemberNames());
         if (adminClient.listNodes().stream().allMatch(node -> node.state() == NodeState.PENDING)) {
             adminClient.runOperation(
                     OperationType.ADD, nodeNames.subList(0, manifest.initialNodeCount()), START_TIMEOUT);
@@ -278,6 +273,23 @@ public final class LocalCluster implements AutoCloseable {
         killAll();
         PrivateFiles.deleteTree(directory);
         close();
+    }
+
+    private void launchProcesses(Collection<String> names) {
+        for (String name : names) {
+            files.updateManifest(manifest -> {
+                ProcessEntry entry = manifest.getProcess(name);
+                if (processes.findProcess(entry).isPresent()) {
+                    return manifest;
+                }
+                List<String> arguments = files.prepareArguments(manifest, entry);
+                return manifest.withPid(
+                        name,
+                        processes
+                                .startProcess(entry, manifest.processOptions(), arguments)
+                                .pid());
+            });
+        }
     }
 
     private static List<String> listNames(List<? extends ProcessEntry> entries) {

@@ -88,6 +88,10 @@ public final class AdminClient implements AutoCloseable {
         return sendRequest("PATCH", "/v1/settings", values);
     }
 
+    public List<String> listMemberNames() {
+        return getDocument("/v1/ledger/members").path("members").findValuesAsString("name");
+    }
+
     /** Adds voters, each written as {@code NAME=HOST:PORT}, and removes others, in one joint change. */
     public JsonNode changeMembers(List<String> addedMembers, List<String> removedNames) {
         return sendRequest("POST", "/v1/ledger/members", Map.of("add", addedMembers, "remove", removedNames));
