@@ -1,0 +1,90 @@
+package io.epochstore.cli;
+
+import io.epochstore.bench.BenchCommand;
+import io.epochstore.cli.admin.HistoryCommand;
+import io.epochstore.cli.admin.LocateCommand;
+import io.epochstore.cli.admin.NodeCommand;
+import io.epochstore.cli.admin.OperationCommand;
+import io.epochstore.cli.admin.SettingsCommand;
+import io.epochstore.cli.admin.StatusCommand;
+import io.epochstore.cli.common.Parsers;
+import io.epochstore.cli.data.GetCommand;
+import io.epochstore.cli.data.PutCommand;
+import io.epochstore.cli.local.ClusterCommand;
+import io.epochstore.cli.local.CredentialsCommand;
+import io.epochstore.cli.server.LedgerCommand;
+import io.epochstore.cli.server.ServerCommand;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of the {@code epochstore} command. */
+@Command(
+        name = "epochstore",
+        description = "A replicated, content-addressed blob store. To try it: epochstore cluster start",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
+        synopsisSubcommandLabel = "COMMAND",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {"0:done", "1:error", "2:usage", "3:refused as unsafe", "4:no quorum", "5:timeout"})
+public final class Main {
+    private static final List<Class<?>> COMMAND_CLASSES = List.of(
+            ClusterCommand.class,
+            PutCommand.class,
+            GetCommand.class,
+            LocateCommand.class,
+            StatusCommand.class,
+            NodeCommand.class,
+            OperationCommand.class,
+            HistoryCommand.class,
+            SettingsCommand.class,
+            ServerCommand.class,
+            LedgerCommand.class,
+            CredentialsCommand.class,
+            BenchCommand.class,
+            CompletionCommand.class);
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Returns a parser for {@code arguments}. It has only the command that they name, which shortens the start. */
+    static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> namedClasses = COMMAND_CLASSES.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (namedClasses.isEmpty() ? COMMAND_CLASSES : namedClasses).forEach(commandLine::addSubcommand);
+        ErrorReporter errorReporter = new ErrorReporter(Arrays.asList(arguments).contains("--json"));
+        return Parsers.configureParser(commandLine)
+                .setUsageHelpAutoWidth(true)
+                .setParameterExceptionHandler(errorReporter)
+                .setExecutionExceptionHandler(errorReporter);
+    }
+
+    @Command(
+            name = "completion",
+            description = "Print the completion script for Bash and Zsh.",
+            footer = "To use it: source <(epochstore completion)",
+            mixinStandardHelpOptions = true)
+    static final class CompletionCommand implements Runnable {
+        @Override
+        public void run() {
+            System.out.print(AutoComplete.bash("epochstore", createCommandLine()));
+        }
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"epochstore " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
+}

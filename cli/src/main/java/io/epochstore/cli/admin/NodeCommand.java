@@ -1,0 +1,227 @@
+package io.epochstore.cli.admin;
+
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.Connection;
+import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Formats;
+import io.epochstore.cli.common.Output;
+import io.epochstore.cli.common.Table;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.NodeStatus;
+import io.epochstore.launcher.admin.Operation;
+import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.launcher.admin.OperationType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+
+/** Lists the storage nodes and changes their states. */
+@Command(name = "node", description = "List, add, drain, patch and retire storage nodes.")
+public final class NodeCommand {
+    /** Shorter names first, which puts node-9 before node-10. */
+    private static final Comparator<JsonNode> NAME_ORDER = Comparator.comparing(
+            node -> node.path("name").asString(),
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+
+    @Mixin
+    final Connection connection = new Connection();
+
+    @Mixin
+    final Output output = new Output();
+
+    /** The options that all operations share. */
+    static final class RequestOptions {
+        @Mixin
+        final NodeSelection selection = new NodeSelection();
+
+        @Mixin
+        final OperationWaiter waiter = new OperationWaiter();
+
+        @Option(names = "--dry-run", description = "Run the safety checks and show the bytes to move. Change nothing.")
+        boolean isDryRun;
+
+        @Option(names = "--no-wait", description = "Return once the operation is accepted.")
+        boolean isDetached;
+
+        @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the history.")
+        @Nullable
+        String reason;
+
+        @Option(names = "--expected-epoch", paramLabel = "N", description = "Fail unless the cluster is at this epoch.")
+        @Nullable
+        Long expectedEpoch;
+    }
+
+    @Command(name = "list", description = "List the nodes.")
+    void listNodes(@Mixin NodeSelection selection) {
+        JsonNode document = connection.callAdmin(client -> {
+            JsonNode allNodes = client.getDocument("/v1/nodes");
+            return selection.isEmpty() ? allNodes : retainNodes(allNodes, selection.resolveNames(client, _ -> true));
+        });
+        output.printResult(document, () -> formatNodes(document.path("nodes")));
+    }
+
+    @Command(name = "add", description = "Admit PENDING nodes and rebalance.")
+    void addNodes(
+            @Mixin RequestOptions options,
+            @Option(names = "--all-pending", description = "Also every PENDING node.") boolean isAllPending) {
+        if (isAllPending) {
+            options.selection.racks.addAll(connection.callAdmin(AdminClient::listNodes).stream()
+                    .map(NodeStatus::rack)
+                    .distinct()
+                    .toList());
+        }
+        runOperation(OperationType.ADD, options, List.of());
+    }
+
+    @Command(name = "drain", description = "Copy the nodes' data elsewhere. They keep it until they are retired.")
+    void drainNodes(@Mixin RequestOptions options) {
+        runOperation(OperationType.DRAIN, options, List.of());
+    }
+
+    @Command(name = "maintenance", description = "Make nodes safe to stop for a while, without moving their data.")
+    void startMaintenance(@Mixin RequestOptions options) {
+        runOperation(OperationType.MAINTENANCE, options, List.of());
+    }
+
+    @Command(name = "resume", description = "End a maintenance or a drain.")
+    void resumeNodes(@Mixin RequestOptions options) {
+        runOperation(OperationType.RESUME, options, List.of());
+    }
+
+    @Command(name = "retire", description = "Move the data of live or dead nodes elsewhere, and remove them for good.")
+    void retireNodes(@Mixin RequestOptions options) {
+        runOperation(OperationType.RETIRE, options, List.of());
+    }
+
+    @Command(name = "declare-loss", description = "Accept that dead nodes, or blobs with no intact copy, are gone.")
+    void declareLoss(
+            @Mixin RequestOptions options,
+            @Option(names = "--digest", paramLabel = "DIGEST", description = "A blob that a blocked operation lists.")
+                    @Nullable
+                    List<Digest> digests) {
+        runOperation(OperationType.DECLARE_LOSS, options, digests == null ? List.of() : digests);
+    }
+
+    @Command(
+            name = "patch",
+            description = {
+                "Take nodes through maintenance in safe batches, and run a command for each.",
+                "Without NAME or --rack, all ACTIVE nodes are patched."
+            })
+    void patchNodes(@Mixin RollingPatch patch) {
+        List<String> patchedNames = connection.callAdmin(patch::patchNodes);
+        output.printResult(Map.of("patched", patchedNames), () -> "patched %d nodes".formatted(patchedNames.size()));
+    }
+
+    private void runOperation(OperationType type, RequestOptions options, List<Digest> digests) {
+        if (options.selection.isEmpty() && digests.isEmpty()) {
+            throw new CommandException(ExitCode.USAGE, "no node is selected; pass NAME... or --rack");
+        }
+        try (AdminClient client = connection.resolveTarget().createAdminClient()) {
+            List<String> names = options.selection.resolveNames(client, node -> isApplicable(type, node));
+            if (names.isEmpty() && digests.isEmpty()) {
+                output.printResult(
+                        Map.of("state", "done", "nodes", names),
+                        () -> "nothing to do: the command applies to no selected node");
+                return;
+            }
+            var request = new OperationRequest(
+                    type,
+                    names,
+                    digests.stream().map(Digest::toString).toList(),
+                    options.reason,
+                    false,
+                    options.expectedEpoch);
+            if (options.isDryRun) {
+                JsonNode preview = client.previewOperation(request);
+                output.printResult(preview, () -> formatPreview(preview));
+                return;
+            }
+            Operation operation = client.submitOperation(request);
+            if (!options.isDetached && !operation.isFinished()) {
+                Output.printProgress(
+                        OperationText.formatTitle(operation.document()) + ": accepted; Ctrl-C ends only the wait");
+            }
+            JsonNode document =
+                    options.isDetached ? operation.document() : options.waiter.waitUntilDone(client, operation.id());
+            output.printResult(document, () -> OperationText.formatSummary(document));
+        }
+    }
+
+    /** Decides which nodes of a rack are meant. A node that is named is always sent to the ledger. */
+    private static boolean isApplicable(OperationType type, NodeStatus node) {
+        NodeState state = node.state();
+        return switch (type) {
+            case ADD -> state == NodeState.PENDING;
+            case DRAIN -> state != NodeState.PENDING && state != NodeState.RETIRED;
+            case MAINTENANCE -> state == NodeState.ACTIVE || state.isMaintenance();
+            case RESUME -> state.isMaintenance() || state == NodeState.DRAINING || state == NodeState.DRAINED;
+            case RETIRE -> state != NodeState.RETIRED;
+            case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
+        };
+    }
+
+    private static String formatPreview(JsonNode preview) {
+        return "dry run: %s would be accepted; it affects %d partitions and moves about %s%s"
+                .formatted(
+                        OperationText.formatRequest(preview),
+                        preview.path("affected_partitions").asLong(0),
+                        Formats.formatBytes(preview.path("bytes_left").asLong(0)),
+                        OperationText.formatBlockers(preview));
+    }
+
+    private static JsonNode retainNodes(JsonNode document, List<String> names) {
+        List<String> knownNames = document.path("nodes")
+                .valueStream()
+                .map(node -> node.path("name").asString())
+                .toList();
+        List<String> unknownNames =
+                names.stream().filter(name -> !knownNames.contains(name)).toList();
+        if (!unknownNames.isEmpty()) {
+            throw new CommandException(ExitCode.ERROR, "UNKNOWN_NODE", "unknown nodes " + unknownNames);
+        }
+        ((ArrayNode) document.path("nodes"))
+                .removeIf(node -> !names.contains(node.path("name").asString()));
+        return document;
+    }
+
+    private static String formatNodes(JsonNode nodes) {
+        Table table =
+                new Table("NAME", "RACK", "STATE", "HEALTH", "EPOCH", "PARTITIONS", "BLOBS", "USED", "FREE", "NOTES");
+        for (JsonNode node : nodes.valueStream().sorted(NAME_ORDER).toList()) {
+            List<String> notes = new ArrayList<>();
+            if (node.path("safe_to_stop").asBoolean(false)) {
+                notes.add("safe to stop");
+            }
+            if (node.path("suspected").asBoolean(false)) {
+                notes.add("suspected by " + Formats.formatNames(node.path("suspected_by")));
+            }
+            if (!node.path("disk_healthy").asBoolean(true)) {
+                notes.add("disk unhealthy");
+            }
+            table.addRow(
+                    node.path("name"),
+                    node.path("rack"),
+                    node.path("state"),
+                    node.path("health"),
+                    node.path("last_heartbeat_epoch"),
+                    node.path("partition_count"),
+                    Formats.formatCount(node.path("blob_count").asLong(0)),
+                    Formats.formatBytes(node.path("used_bytes").asLong(0)),
+                    Formats.formatBytes(node.path("free_bytes").asLong(0)),
+                    String.join("; ", notes));
+        }
+        return table.formatRows();
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochstore.cli.common;
+
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.launcher.ClusterManifest;
+import io.epochstore.launcher.PrivateFiles;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.credentials.TrustedCertificates;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import tools.jackson.databind.JsonNode;
+
+/** Selects the cluster that a command talks to, and the credentials. A token is never an argument, which any user could read. */
+public final class Connection {
+    @Mixin
+    final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = Parsers.COMMA,
+            splitSynopsisLabel = ",",
+            scope = ScopeType.INHERIT,
+            description = "The admin URLs of ledger members. Default: $EPOCHSTORE_URL.")
+    @Nullable
+    List<String> urls;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "A file with the token. Default: the token in $EPOCHSTORE_TOKEN.")
+    @Nullable
+    Path tokenFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "The cluster's ca.pem. Default: $EPOCHSTORE_CA_FILE.")
+    @Nullable
+    Path caFile;
+
+    /**
+     * Where a cluster is, and how to authenticate.
+     *
+     * @param nodeEndpoints empty if only the ledger knows them
+     */
+    public record Target(
+            @Nullable UUID clusterId,
+            List<URI> adminUrls,
+            List<Endpoint> nodeEndpoints,
+            String token,
+            @Nullable Path caFile) {
+        public AdminClient createAdminClient() {
+            if (token.isEmpty()) {
+                throw new CommandException(
+                        ExitCode.USAGE, "the admin API needs a token; pass --token-file or set EPOCHSTORE_TOKEN");
+            }
+            return new AdminClient(
+                    adminUrls, token, caFile == null ? null : TrustedCertificates.createSslContext(caFile));
+        }
+
+        @Override
+        public String toString() {
+            return adminUrls.toString(); // The default would print the token.
+        }
+    }
+
+    /** Returns the cluster of {@code --dir} or {@code --url}, else that of the environment, else the default local one. */
+    public Target resolveTarget() {
+        if (directoryOption.isGiven() && urls != null) {
+            throw new CommandException(ExitCode.USAGE, "--dir and --url exclude each other");
+        }
+        List<String> urlTexts = urls != null
+                ? urls
+                : findVariable("EPOCHSTORE_URL")
+                        .map(text -> List.of(text.split(Parsers.COMMA, -1)))
+                        .orElse(List.of());
+        if (!directoryOption.isGiven() && !urlTexts.isEmpty()) {
+            return createRemoteTarget(
+                    urlTexts.stream().map(Connection::parseUrl).toList(), List.of());
+        }
+        ClusterManifest manifest = ClusterManifest.readFrom(directoryOption.getDirectory());
+        return new Target(
+                manifest.clusterId(),
+                manifest.listAdminUrls(),
+                manifest.listNodeEndpoints(),
+                tokenFile == null ? manifest.adminToken() : readToken(),
+                manifest.caFile() == null ? null : Path.of(manifest.caFile()));
+    }
+
+    /** Returns a target with these addresses, and the credentials of the options or the environment. */
+    public Target createRemoteTarget(List<URI> adminUrls, List<Endpoint> nodeEndpoints) {
+        Path resolvedCaFile = caFile != null
+                ? caFile
+                : findVariable("EPOCHSTORE_CA_FILE").map(Path::of).orElse(null);
+        return new Target(null, adminUrls, nodeEndpoints, readToken(), resolvedCaFile);
+    }
+
+    /** Runs {@code action} with a client of the admin API. */
+    public <T> T callAdmin(Function<AdminClient, T> action) {
+        try (AdminClient client = resolveTarget().createAdminClient()) {
+            return action.apply(client);
+        }
+    }
+
+    public JsonNode getDocument(String path) {
+        return callAdmin(client -> client.getDocument(path));
+    }
+
+    private String readToken() {
+        String token = tokenFile != null
+                ? PrivateFiles.readText(tokenFile).strip()
+                : findVariable("EPOCHSTORE_TOKEN").orElse("");
+        if (!token.matches("\\p{Graph}*")) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "%s must hold one token and nothing else"
+                            .formatted(tokenFile != null ? tokenFile : "EPOCHSTORE_TOKEN"));
+        }
+        return token;
+    }
+
+    private static URI parseUrl(String text) {
+        URI url = text.matches("https?://.+") ? URI.create(text) : null;
+        if (url == null || url.getHost() == null) {
+            throw new CommandException(
+                    ExitCode.USAGE, "invalid URL '%s', expected http[s]://HOST:PORT".formatted(text));
+        }
+        return url;
+    }
+
+    private static Optional<String> findVariable(String name) {
+        return Optional.ofNullable(System.getenv(name)).map(String::strip).filter(value -> !value.isEmpty());
+    }
+}

@@ -1,0 +1,84 @@
+package io.epochstore.cli.common;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Quantities and foreign text as a terminal shows them. */
+public final class Formats {
+    private static final List<String> BYTE_SUFFIXES = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
+    private static final Pattern CONTROL_CHARACTER =
+            Pattern.compile("[\\p{Cc}\\u2028\\u2029\\u202a-\\u202e\\u2066-\\u2069]");
+    private static final int MAX_LISTED_NAMES = 8;
+
+    private Formats() {}
+
+    public static String formatBytes(long byteCount) {
+        if (byteCount < 1024) {
+            return byteCount + " B";
+        }
+        int exponent = (63 - Long.numberOfLeadingZeros(byteCount)) / 10;
+        return String.format(
+                Locale.ROOT, "%.1f %s", byteCount / Math.pow(1024, exponent), BYTE_SUFFIXES.get(exponent - 1));
+    }
+
+    public static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    public static String formatSeconds(long seconds) {
+        if (seconds < 60) {
+            return seconds + "s";
+        }
+        return seconds < 3600
+                ? "%dm%02ds".formatted(seconds / 60, seconds % 60)
+                : "%dh%02dm".formatted(seconds / 3600, seconds / 60 % 60);
+    }
+
+    /** Joins the strings of a JSON array, and abbreviates a long one. */
+    public static String formatNames(JsonNode names) {
+        String listed = names.valueStream()
+                .limit(MAX_LISTED_NAMES)
+                .map(Formats::formatText)
+                .collect(Collectors.joining(", "));
+        return names.size() > MAX_LISTED_NAMES
+                ? "%s and %d more".formatted(listed, names.size() - MAX_LISTED_NAMES)
+                : listed;
+    }
+
+    /** Returns a JSON scalar as one line, and {@code -} for a missing one. */
+    public static String formatText(JsonNode value) {
+        return value.isMissingNode() || value.isNull() ? "-" : escapeText(value.asString());
+    }
+
+    /** Escapes control characters, so that a name or reason cannot forge a line or drive the terminal. */
+    public static String escapeText(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
+    }
+
+    /** Like {@link #escapeText}, but keeps the line breaks. */
+    public static String escapeLines(String text) {
+        return text.lines().map(Formats::escapeText).collect(Collectors.joining("\n"));
+    }
+
+    /** The message of some file exceptions is only the path. */
+    public static String formatIoError(IOException exception) {
+        return switch (exception) {
+            case FileSystemException e when e.getReason() != null -> String.valueOf(e.getMessage());
+            case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case FileAlreadyExistsException e -> e.getFile() + ": already exists";
+            default -> Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+        };
+    }
+}

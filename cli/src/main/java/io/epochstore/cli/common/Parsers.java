@@ -1,0 +1,57 @@
+package io.epochstore.cli.common;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Unit;
+import io.epochstore.ledger.raft.MemberAddress;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Function;
+import picocli.CommandLine;
+
+/** The syntax of option values, on the command line and in configuration files. */
+public final class Parsers {
+    /** Splits the elements of a list. */
+    public static final String COMMA = "\\h*,\\h*";
+
+    private Parsers() {}
+
+    /** Applies to the subcommands that {@code commandLine} has at the time of the call. */
+    public static CommandLine configureParser(CommandLine commandLine) {
+        return commandLine
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(
+                        Duration.class, createConverter(text -> Duration.ofNanos(Unit.DURATION.parseValue(text))))
+                .registerConverter(Digest.class, createConverter(text -> Digest.parse(text.strip())))
+                .registerConverter(UUID.class, createConverter(Parsers::parseUuid))
+                .registerConverter(Endpoint.class, createConverter(Endpoint::parse))
+                .registerConverter(MemberAddress.class, createConverter(MemberAddress::parse));
+    }
+
+    /** Converts a size such as {@code 4TiB}. */
+    public static final class ByteCountConverter implements CommandLine.ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) throws Exception {
+            return createConverter(Unit.BYTES::parseValue).convert(text);
+        }
+    }
+
+    /** {@link UUID#fromString} alone would accept a truncated ID. */
+    private static UUID parseUuid(String text) {
+        if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+            throw new IllegalArgumentException("'%s' is not a UUID such as `uuidgen` prints".formatted(text));
+        }
+        return UUID.fromString(text);
+    }
+
+    private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
+    }
+}

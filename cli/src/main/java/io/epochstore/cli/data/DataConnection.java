@@ -1,0 +1,63 @@
+package io.epochstore.cli.data;
+
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.Connection;
+import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Parsers;
+import io.epochstore.client.ClientBuilder;
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Finds the storage nodes for a command that reads or writes blobs. */
+final class DataConnection {
+    @Mixin
+    final Connection connection = new Connection();
+
+    @Option(
+            names = "--seed",
+            paramLabel = "HOST:PORT",
+            split = Parsers.COMMA,
+            splitSynopsisLabel = ",",
+            description = "The RPC addresses of some storage nodes. Needs neither the ledger nor an admin token.")
+    List<Endpoint> seeds = new ArrayList<>();
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long a request is retried. Default: 5s.")
+    Duration timeout = ClientConfig.DEFAULT_TIMEOUT;
+
+    EpochstoreClient createClient(int threadCount) {
+        Connection.Target target =
+                seeds.isEmpty() ? connection.resolveTarget() : connection.createRemoteTarget(List.of(), seeds);
+        ClientBuilder builder = EpochstoreClient.builder()
+                .seeds(target.nodeEndpoints().isEmpty() ? listNodeEndpoints(target) : target.nodeEndpoints())
+                .threadCount(threadCount)
+                .timeout(timeout);
+        Optional.ofNullable(target.clusterId()).ifPresent(builder::clusterId);
+        Optional.ofNullable(target.caFile()).ifPresent(caFile -> builder.credentials(caFile, target.token()));
+        return builder.build();
+    }
+
+    private static List<Endpoint> listNodeEndpoints(Connection.Target target) {
+        try (AdminClient client = target.createAdminClient()) {
+            List<Endpoint> endpoints = client.listNodes().stream()
+                    .filter(node -> node.state() != NodeState.RETIRED)
+                    .sorted(Comparator.comparing(NodeStatus::health))
+                    .map(node -> Endpoint.parse(node.address()))
+                    .toList();
+            if (endpoints.isEmpty()) {
+                throw new CommandException(ExitCode.ERROR, "the cluster has no storage node");
+            }
+            return endpoints;
+        }
+    }
+}

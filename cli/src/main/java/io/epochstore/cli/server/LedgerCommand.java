@@ -1,0 +1,149 @@
+package io.epochstore.cli.server;
+
+import io.epochstore.cli.common.Output;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.process.LedgerConfig;
+import io.epochstore.ledger.process.LedgerProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+
+/** Runs a ledger member in the foreground, and holds the commands that concern the ledger. */
+@Command(
+        name = "ledger",
+        description = "Run a ledger member in the foreground, or manage the ledger.",
+        sortOptions = false,
+        subcommands = {
+            LedgerCommand.InitCommand.class,
+            MembersCommand.class,
+            BackupCommand.class,
+            LedgerCommand.RecoverCommand.class
+        })
+public final class LedgerCommand implements Callable<Integer> {
+    @Mixin
+    final ConfigOption config = new ConfigOption();
+
+    /** Declares the options. {@link ConfigOption} reads their values. */
+    @Mixin
+    final LedgerSettings declaredSettings = new LedgerSettings();
+
+    @Option(names = "--check", description = "Check and print the configuration, and start nothing.")
+    boolean isCheck;
+
+    @Mixin
+    final Output output = new Output();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        LedgerSettings settings = config.loadLedgerSettings();
+        LedgerConfig member = settings.toConfig();
+        if (isCheck) {
+            ProcessSettings.printSettings(output, List.of(settings));
+            return 0;
+        }
+        settings.configureLogging(output);
+        return new Supervisor().runServers(Map.of(settings.getName(), () -> {
+            LedgerProcess process = LedgerProcess.start(member);
+            return new Supervisor.Server(settings.getName(), process, process::awaitTermination);
+        }));
+    }
+
+    /** A command that writes the data directory of a member that is not running. */
+    abstract static class OfflineCommand implements Callable<Integer> {
+        @Mixin
+        final ConfigOption config = new ConfigOption();
+
+        @Mixin
+        final LedgerSettings declaredSettings = new LedgerSettings();
+
+        @ParentCommand
+        @Nullable
+        LedgerCommand parent;
+
+        /** Returns the first epoch of the ledger. */
+        abstract long writeDirectory(LedgerConfig member) throws IOException;
+
+        @Override
+        public Integer call() throws IOException {
+            LedgerConfig member = config.loadLedgerSettings().toConfig();
+            long epoch = writeDirectory(member);
+            Objects.requireNonNull(parent)
+                    .output
+                    .printResult(
+                            Map.of("data_dir", member.dataDirectory().toString(), "epoch", epoch),
+                            () -> "wrote %s, which starts at epoch %d; run it with `epochstore ledger`"
+                                    .formatted(member.dataDirectory(), epoch));
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "init",
+            sortOptions = false,
+            description =
+                    "Format the directory of a founding member. Run it once on each, with the same options, and never for a later member.")
+    static final class InitCommand extends OfflineCommand {
+        @Option(
+                names = "--partitions",
+                paramLabel = "N",
+                description = "A power of two, fixed for the life of the cluster. Default: 16384.")
+        int partitionCount = 16_384;
+
+        @Option(names = "--set", paramLabel = "KEY=VALUE", description = "The initial value of a setting.")
+        Map<String, String> values = new LinkedHashMap<>();
+
+        @Override
+        long writeDirectory(LedgerConfig member) throws IOException {
+            Settings settings = Settings.DEFAULTS;
+            for (Map.Entry<String, String> value : values.entrySet()) {
+                settings = settings.withValue(value.getKey(), value.getValue());
+            }
+            LedgerProcess.formatDirectory(member, partitionCount, settings);
+            return 1;
+        }
+    }
+
+    @Command(
+            name = "recover",
+            sortOptions = false,
+            description =
+                    "Rebuild the ledger after the permanent loss of its majority. All old members must be stopped.")
+    static final class RecoverCommand extends OfflineCommand {
+        @Option(
+                names = "--from",
+                paramLabel = "PATH",
+                required = true,
+                description = "A backup file, or the data directory of a surviving member.")
+        Path source = Path.of("");
+
+        @Option(
+                names = "--node",
+                paramLabel = "HOST:PORT",
+                description = "The RPC address of a storage node that the source does not know.")
+        List<Endpoint> extraNodes = new ArrayList<>();
+
+        @Option(
+                names = "--absent-node",
+                paramLabel = "NAME",
+                description = "A storage node that has been down since before the ledger was lost.")
+        Set<String> absentNodeNames = new HashSet<>();
+
+        @Override
+        long writeDirectory(LedgerConfig member) throws IOException {
+            return LedgerProcess.recoverDirectory(member, source, extraNodes, absentNodeNames);
+        }
+    }
+}
