@@ -20,6 +20,7 @@
     <module>launcher</module>
     <module>bench</module>
     <module>cli</module>
+    <module>example</module>
     <module>simulator</module>
     <module>acceptance</module>
   </modules>

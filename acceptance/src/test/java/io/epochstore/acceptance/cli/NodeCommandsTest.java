@@ -1,0 +1,146 @@
+package io.epochstore.acceptance.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.CommandResult;
+import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.LocalCluster;
+import io.epochstore.launcher.ProcessEntry;
+import io.epochstore.launcher.admin.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's work on the nodes, through the command line. */
+class NodeCommandsTest {
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @Test
+    void addsDrainsAndRetiresNodes() {
+        LocalCluster cluster = fixture.startCluster(
+                ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        List<Digest> digests = putBlobs();
+
+        CommandResult refusal =
+                fixture.runCli("node", "drain", "node-1", "--json").assertFailure(3, "TOO_FEW_NODES");
+        assertThat(refusal.parseJson().path("code").asString()).isEqualTo("UNSAFE");
+
+        fixture.runCli("cluster", "spawn", "--count", 1).assertSuccess();
+        fixture.runCli("node", "add", "node-4", "--expected-epoch", 1).assertFailure(1, "epoch");
+        assertThat(getState("node-4")).isEqualTo(NodeState.PENDING);
+        fixture.runCli("node", "add", "--all-pending").assertSuccess();
+
+        assertThat(fixture.runCli("node", "drain", "node-1", "--dry-run")
+                        .assertSuccess()
+                        .stdout())
+                .contains("would be accepted");
+        assertThat(getState("node-1")).isEqualTo(NodeState.ACTIVE);
+
+        String reason = "disk \033[2J\nforged line";
+        JsonNode operation = fixture.runCli("node", "drain", "node-1", "--no-wait", "--json", "--reason", reason)
+                .assertSuccess()
+                .parseJson();
+        assertThat(fixture.runCli("operation", "wait", operation.path("id").asString())
+                        .assertSuccess()
+                        .stdout())
+                .contains("done");
+        assertThat(getState("node-1")).isEqualTo(NodeState.DRAINED);
+        assertThat(fixture.runCli("operation", "list").assertSuccess().stdout())
+                .contains("disk \\u001b[2J\\u000aforged line");
+
+        fixture.runCli("node", "retire", "node-1").assertSuccess();
+        fixture.runCli("node", "retire", "node-1").assertSuccess();
+        fixture.runCli("cluster", "stop").assertSuccess();
+        fixture.runCli("cluster", "start").assertSuccess();
+
+        assertThat(cluster.findProcess("node-1")).isEmpty();
+        assertBlobsReadable(digests);
+    }
+
+    @Test
+    void patchesEveryNodeAndStopsAtAFailingCommand() throws IOException {
+        LocalCluster cluster = fixture.startCluster(ClusterFixture.createOptions());
+        List<Digest> digests = putBlobs();
+        List<Long> oldPids =
+                cluster.getManifest().nodes().stream().map(ProcessEntry::pid).toList();
+        String restart = Commands.createCli("cluster", "restart").command().stream()
+                .collect(Collectors.joining("' '", "'", "' \"$EPOCHSTORE_NODE\""));
+
+        fixture.runCli(
+                        "node",
+                        "patch",
+                        "--batch-size",
+                        2,
+                        "--command",
+                        restart + " && echo $EPOCHSTORE_NODE_RACK >>patched")
+                .assertSuccess();
+
+        assertThat(Files.readAllLines(fixture.getScratchDirectory().resolve("patched")))
+                .containsExactlyInAnyOrder("rack-1", "rack-2", "rack-3", "rack-4");
+        assertThat(cluster.getManifest().nodes()).extracting(ProcessEntry::pid).doesNotContainAnyElementsOf(oldPids);
+        assertThat(fixture.getAdminClient().listNodes())
+                .extracting(NodeStatus::state)
+                .containsOnly(NodeState.ACTIVE);
+        assertBlobsReadable(digests);
+
+        fixture.runCli("node", "patch", "--command", "false").assertFailure(1, "stay in maintenance");
+        assertThat(fixture.getAdminClient().listNodes())
+                .extracting(NodeStatus::state)
+                .containsOnlyOnce(NodeState.MAINTENANCE);
+    }
+
+    @Test
+    void reportsATimeoutAndTheLossOfTheQuorum() {
+        LocalCluster cluster =
+                fixture.startCluster(ClusterFixture.createOptions().putSetting("repair_node_rate", "1KiB"));
+        putBlobs();
+
+        fixture.runCli("node", "drain", "--rack", "rack-1", "--timeout", "1s").assertFailure(5, "which continues");
+        assertThat(getState("node-1")).isEqualTo(NodeState.DRAINING);
+
+        cluster.killProcess("ledger-1");
+        cluster.killProcess("ledger-2");
+        fixture.getAdminClient()
+                .waitUntil(
+                        "a stale status",
+                        ClusterFixture.TIMEOUT,
+                        () -> fixture.getAdminClient().getStatus().stale());
+
+        fixture.runCli("status").assertFailure(4, "no quorum");
+        fixture.runCli("node", "resume", "node-1").assertExitCode(4);
+        fixture.runCli("put", fixture.getClusterDirectory().resolve("config/node-1.conf"))
+                .assertFailure(4, "NO_QUORUM");
+    }
+
+    private NodeState getState(String name) {
+        return fixture.getAdminClient().findNode(name).orElseThrow().state();
+    }
+
+    private List<Digest> putBlobs() {
+        return IntStream.range(0, 200)
+                .mapToObj(index -> fixture.getClient().put(createContent(index)).digest())
+                .toList();
+    }
+
+    private void assertBlobsReadable(List<Digest> digests) {
+        for (int index = 0; index < digests.size(); index++) {
+            assertThat(fixture.getClient().get(digests.get(index))).isEqualTo(createContent(index));
+        }
+    }
+
+    private static byte[] createContent(int index) {
+        byte[] content = new byte[50_000];
+        new Random(index).nextBytes(content);
+        return content;
+    }
+}
