@@ -58,6 +58,7 @@ final class RatisReplica implements Closeable {
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("raft-proposer").daemon().factory());
 
+    private volatile boolean isLogOpen;
     private volatile @Nullable CachedVoterSet cachedVoterSet;
 
     private record CachedVoterSet(
@@ -91,6 +92,7 @@ final class RatisReplica implements Closeable {
             }
             throw new IOException(describeDamage(cause.getMessage()), e);
         }
+        isLogOpen = true;
         long firstIndex = division.getRaftLog().getStartIndex();
         if (firstIndex > getApplied().entry().index() + 1) {
             throw new IOException(describeDamage("no snapshot precedes the log's first index=" + firstIndex));
@@ -140,8 +142,9 @@ final class RatisReplica implements Closeable {
 
     /** Takes no lock. Ratis raises it before it acknowledges an entry, and before a leader counts its own copy. */
     long getDurableIndex() {
-        return Math.max(
-                division.getRaftLog().getFlushIndex(), getApplied().entry().index());
+        // The snapshot's state reaches the coordinator, which asks for this, while the log is still loading.
+        long flushIndex = isLogOpen ? division.getRaftLog().getFlushIndex() : 0;
+        return Math.max(flushIndex, getApplied().entry().index());
     }
 
     EntryId getLastEntry() {
