@@ -1,0 +1,198 @@
+package io.epochstore.ledger.process;
+
+import static io.epochstore.ledger.process.TestLedger.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.JsonNode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class AdminApiTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void servesEveryDocumentedRouteThroughAFollower() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int follower = ledger.findLeader(1) % 3 + 1;
+            Digest digest = Digest.compute(new byte[] {1});
+            ledger.startNode("node-1").heldDigests.add(digest);
+            ledger.startNode("node-2");
+            ledger.startNode("node-3");
+
+            checkOperations(ledger, follower);
+            JsonNode location = ledger.awaitFresh(follower, "/v1/blobs/" + digest);
+            assertThat(location.get("current").valueStream().map(JsonNode::asString))
+                    .containsExactlyInAnyOrder("node-1", "node-2", "node-3");
+            assertThat(location.get("holders").toString()).isEqualTo("[\"node-1\"]");
+            assertThat(ledger.awaitFresh(follower, "/v1/nodes")
+                            .at("/nodes/0/state")
+                            .asString())
+                    .isEqualTo("ACTIVE");
+            ledger.awaitFresh(follower, "/v1/maintenance-batch?nodes=node-1&max_count=1");
+
+            ledger.sendChange(follower, "PATCH", "/v1/settings?reason=test", "{'Lease_Time': '1500ms'}")
+                    .requireStatus(200);
+            assertThat(ledger.awaitFresh(follower, "/v1/settings")
+                            .at("/settings/lease_time")
+                            .asString())
+                    .isEqualTo("1500ms");
+            long epoch = ledger.getEpoch(follower);
+            assertThat(ledger.awaitFresh(follower, "/v1/history?after_epoch=1&limit=" + (epoch - 1))
+                            .get("entries")
+                            .valueStream()
+                            .map(entry -> entry.get("epoch").asLong()))
+                    .containsExactlyElementsOf(
+                            LongStream.rangeClosed(2, epoch).boxed().toList());
+
+            ledger.startMembers(4);
+            ledger.sendChange(follower, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(4)))
+                    .requireStatus(200);
+            ledger.sendChange(follower, "DELETE", "/v1/ledger/members/ledger-4", "")
+                    .requireStatus(200);
+            assertThat(ledger.awaitFresh(follower, "/v1/ledger/members").get("members"))
+                    .hasSize(3);
+
+            assertThat(new String(
+                            ledger.sendRequest(follower, "GET", "/metrics", "").body(), StandardCharsets.UTF_8))
+                    .contains("epochstore_ledger_members 3.0", "epochstore_cluster_node_up{node=\"node-1\"");
+            for (String path : List.of("/healthz", "/openapi.json", "/v1/ledger/backup")) {
+                waitUntil(() -> assertThat(
+                                ledger.sendRequest(follower, "GET", path, "").status())
+                        .isEqualTo(200));
+            }
+            assertThat(ledger.successfulRoutes)
+                    .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listRoutes())
+                    .containsExactlyInAnyOrderElementsOf(ledger.getProcess(follower).listAdminRoutes().stream()
+                            .filter(route -> !route.matches("GET /(dashboard.*)?"))
+                            .toList());
+        }
+    }
+
+    private static void checkOperations(TestLedger ledger, int member) {
+        String nodes = "'nodes': ['node-1', 'node-2', 'node-3']";
+        long epoch = ledger.getEpoch(member);
+        JsonNode preview = ledger.sendChange(
+                        member, "POST", "/v1/operations", "{'type': 'add', %s, 'dry_run': true}".formatted(nodes))
+                .requireStatus(200);
+        assertThat(preview.get("id").isNull()).isTrue();
+        assertThat(ledger.getEpoch(member)).isEqualTo(epoch);
+
+        String add = "{'type': 'ADD', %s, 'reason': 'first nodes'}".formatted(nodes);
+        Set<Long> ids = new HashSet<>();
+        for (int target = 1; target <= 3; target++) {
+            int receiver = target;
+            waitUntil(() ->
+                    ids.add(ledger.sendRequest(receiver, "POST", "/v1/operations", add, "Idempotency-Key", "key-1")
+                            .requireStatus(202)
+                            .get("id")
+                            .asLong()));
+        }
+        assertThat(ids).hasSize(1);
+        String addPath = "/v1/operations/" + ids.iterator().next();
+        waitUntil(
+                () -> assertThat(ledger.awaitFresh(member, addPath).get("state").asString())
+                        .isEqualTo("done"));
+
+        JsonNode refusal = ledger.sendChange(member, "POST", "/v1/operations", "{'type': 'drain', 'nodes': ['node-1']}")
+                .requireStatus(409);
+        assertThat(refusal.get("code").asString()).isEqualTo("UNSAFE");
+        assertThat(refusal.get("blockers")).isNotEmpty();
+
+        // The stub nodes send no sync reports, so this operation stays active.
+        JsonNode maintenance = ledger.sendChange(
+                        member, "POST", "/v1/operations", "{'type': 'maintenance', 'nodes': ['node-3']}")
+                .requireStatus(202);
+        JsonNode cancelled = ledger.sendChange(
+                        member, "POST", "/v1/operations/%s/cancel".formatted(maintenance.get("id")), "")
+                .requireStatus(200);
+        assertThat(cancelled.get("state").asString()).isEqualTo("cancelled");
+        assertThat(ledger.awaitFresh(member, "/v1/operations").get("operations"))
+                .hasSize(3);
+    }
+
+    @Test
+    void refusesBadRequestsWithTheirCause() throws IOException {
+        record BadRequest(String method, String path, String body, int status, String cause) {}
+        List<BadRequest> requests = List.of(
+                new BadRequest("POST", "/v1/operations", "{", 400, "invalid JSON"),
+                new BadRequest(
+                        "POST", "/v1/operations", "{'type': 'add', 'nodes': ['a'], 'dryrun': true}", 400, "dryrun"),
+                new BadRequest(
+                        "POST", "/v1/operations", "{'type': 'delete', 'nodes': ['a']}", 400, "expected one of [add,"),
+                new BadRequest("POST", "/v1/operations", "{'type': 'add', 'nodes': [null]}", 400, "empty element"),
+                new BadRequest("POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-9']}", 400, "node-9"),
+                new BadRequest(
+                        "POST", "/v1/operations", "{'type': 'declare_loss', 'digests': ['12']}", 400, "64 hexadecimal"),
+                new BadRequest(
+                        "POST",
+                        "/v1/operations",
+                        "{'type': 'add', 'reason': '%s'}".formatted("x".repeat(1025)),
+                        400,
+                        "at most 1024"),
+                new BadRequest("POST", "/v1/operations/7/cancel", "", 404, "7"),
+                new BadRequest("GET", "/v1/operations/seven", "", 404, "seven"),
+                new BadRequest("GET", "/v1/history?limit=0", "", 400, "limit=0"),
+                new BadRequest("GET", "/v1/blobs/xyz", "", 400, "64 hexadecimal"),
+                new BadRequest("PATCH", "/v1/settings", "[]", 400, "expected an object"),
+                new BadRequest("PATCH", "/v1/settings", "{'lease_time': '1s', 'down_timeout': 'soon'}", 400, "soon"),
+                new BadRequest("POST", "/v1/ledger/members", "{'add': ['ledger-4']}", 400, "NAME=HOST"),
+                new BadRequest("DELETE", "/v1/ledger/members/ledger-9", "", 400, "unknown member"),
+                new BadRequest("DELETE", "/v1/ledger/members/ledger-1", "", 409, "2 members"));
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            for (BadRequest request : requests) {
+                JsonNode error = ledger.sendChange(1, request.method(), request.path(), request.body())
+                        .requireStatus(request.status());
+                assertThat(error.get("message").asString()).contains(request.cause());
+            }
+            assertThat(ledger.getEpoch(1)).isEqualTo(1);
+
+            for (String route : OpenApiDocument.listRoutes()) {
+                String[] methodAndPath = route.replaceAll("\\{\\w+}", "1").split(" ", 2);
+                boolean isPublic =
+                        Set.of("/healthz", "/readyz", "/openapi.json").contains(methodAndPath[1]);
+                int status = ledger.sendRequest(
+                                1, methodAndPath[0], methodAndPath[1], "", "Authorization", "Bearer wrong")
+                        .status();
+                assertThat(status == 401).as(route).isEqualTo(!isPublic);
+            }
+        }
+    }
+
+    @Test
+    void showsStaleStateAndRefusesChangesWithoutAMajority() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = ledger.findLeader(1);
+            int[] followers = {leader % 3 + 1, (leader + 1) % 3 + 1};
+            ledger.setScrubRate(leader, 1);
+            ledger.stopMembers(followers);
+
+            JsonNode refusal = ledger.sendRequest(leader, "PATCH", "/v1/settings", "{'scrub_rate': '2B'}")
+                    .requireStatus(503);
+            assertThat(refusal.get("code").asString()).isEqualTo("NO_QUORUM");
+            JsonNode cluster =
+                    ledger.sendRequest(leader, "GET", "/v1/cluster", "").requireStatus(200);
+            assertThat(cluster.get("stale").asBoolean()).isTrue();
+            assertThat(cluster.get("epoch").asLong()).isEqualTo(2);
+            ledger.sendRequest(leader, "GET", "/v1/operations/1", "").requireStatus(503);
+
+            ledger.startMembers(followers);
+            ledger.waitUntilReady(1, 2, 3);
+            assertThat(ledger.awaitFresh(leader, "/v1/settings")
+                            .at("/settings/scrub_rate")
+                            .asString())
+                    .isEqualTo("1B");
+        }
+    }
+}

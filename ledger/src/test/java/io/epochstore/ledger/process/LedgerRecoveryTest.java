@@ -1,0 +1,87 @@
+package io.epochstore.ledger.process;
+
+import static io.epochstore.ledger.process.TestLedger.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.map.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LedgerRecoveryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void resumesThePlacementThatWasMadeAfterTheBackup() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            StubNode firstNode = ledger.startNode("node-1");
+            Path backup = Files.write(
+                    directory.resolve("backup"),
+                    ledger.sendChange(1, "GET", "/v1/ledger/backup", "").body());
+            ledger.startNode("node-2");
+            ledger.startNode("node-3");
+            ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-1', 'node-2', 'node-3']}")
+                    .requireStatus(202);
+            waitUntil(() -> assertThat(firstNode.getMap().hasPlacement()).isTrue());
+            assertThatThrownBy(() -> recoverMember(ledger, 4, backup, Set.of()))
+                    .hasMessageContaining("still has a leader");
+            ledger.stopMembers(1, 2, 3);
+            ClusterMap lostMap = firstNode.getMap();
+            for (int member = 1; member <= 3; member++) {
+                ledger.wipeMember(member);
+            }
+
+            long epoch = recoverMember(ledger, 1, backup, Set.of());
+            ledger.startMembers(1, 2, 3);
+            waitUntil(() -> assertThat(firstNode.getMap().epoch()).isGreaterThanOrEqualTo(epoch));
+            assertThat(epoch).isGreaterThan(lostMap.epoch());
+            assertThat(firstNode.getMap().assignments()).isEqualTo(lostMap.assignments());
+
+            String additions = "{'add': ['%s', '%s']}".formatted(ledger.getAddress(2), ledger.getAddress(3));
+            ledger.sendChange(1, "POST", "/v1/ledger/members", additions).requireStatus(200);
+            ledger.waitUntilReady(2, 3);
+            ledger.stopMembers(1);
+            ledger.startNode("node-4");
+            ledger.sendChange(2, "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-4']}")
+                    .requireStatus(202);
+            assertThat(ledger.awaitFresh(3, "/v1/history").findValuesAsString("type"))
+                    .containsSubsequence("register", "recover", "add");
+        }
+    }
+
+    @Test
+    void recoversFromASurvivorOnlyOnceSilentNodesAreAccountedFor() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNode("node-1").close();
+            ledger.startNode("node-2").close();
+            ledger.setScrubRate(3, 7);
+            ledger.getEpoch(3);
+            ledger.stopMembers(1, 2, 3);
+
+            Path survivor = ledger.getDirectory(3);
+            assertThatThrownBy(() -> recoverMember(ledger, 4, survivor, Set.of()))
+                    .hasMessageContaining("[node-1, node-2]");
+            long epoch = recoverMember(ledger, 4, survivor, Set.of("node-1"));
+            ledger.startMembers(4);
+            assertThat(ledger.getEpoch(4)).isEqualTo(epoch);
+            assertThat(ledger.awaitFresh(4, "/v1/settings")
+                            .at("/settings/scrub_rate")
+                            .asString())
+                    .isEqualTo("7B");
+        }
+    }
+
+    private static long recoverMember(TestLedger ledger, int member, Path source, Set<String> absentNodeNames)
+            throws IOException {
+        return LedgerProcess.recoverDirectory(ledger.getConfig(member), source, List.of(), absentNodeNames);
+    }
+}

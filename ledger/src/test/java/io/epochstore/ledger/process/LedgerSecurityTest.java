@@ -1,0 +1,100 @@
+package io.epochstore.ledger.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.AdminException;
+import io.epochstore.launcher.credentials.CredentialsDirectory;
+import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.MemberClient;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.NettyTransport;
+import io.epochstore.net.security.ClientCredentials;
+import io.epochstore.net.security.Credentials;
+import io.epochstore.net.security.Role;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LedgerSecurityTest {
+    @Test
+    void runsOverTlsAndAdmitsOnlyPeersToTheRaftPort(@TempDir Path directory) throws Exception {
+        CredentialsDirectory secrets = new CredentialsDirectory(directory.resolve("credentials"));
+        secrets.createTokens();
+        secrets.createCertificates(List.of("127.0.0.1"));
+        try (Credentials credentials = Credentials.load(secrets.getServerDirectory());
+                TestLedger ledger = new TestLedger(directory, credentials);
+                NettyEventLoop loop = new NettyEventLoop("caller", Throwable::printStackTrace)) {
+            ledger.formatFounders();
+            ledger.startMembers(1, 2, 3);
+            MemberAddress member = ledger.getAddress(1);
+            List<URI> urls = List.of(URI.create(member.formatAdminUrl(true)));
+            SSLContext trust = createTrustContext(secrets.getCaFile());
+
+            try (AdminClient admin = new AdminClient(urls, secrets.readToken(Role.ADMIN), trust);
+                    AdminClient reader = new AdminClient(urls, secrets.readToken(Role.ADMIN_READ), trust);
+                    AdminClient writer = new AdminClient(urls, secrets.readToken(Role.WRITE), trust)) {
+                Map<String, String> change = Map.of("lease_time", "1s");
+                admin.waitUntil(
+                        "a change",
+                        Duration.ofSeconds(60),
+                        () -> admin.updateSettings(change).has("settings"));
+                assertThat(reader.getStatus().epoch()).isEqualTo(2);
+                assertForbidden(() -> reader.updateSettings(change));
+                assertForbidden(writer::getStatus);
+            }
+
+            Function<ClientCredentials, MemberClient> connector =
+                    caller -> new MemberClient(loop, new NettyTransport(loop, ledger.clusterId, caller));
+            MemberClient peer = connector.apply(credentials.getPeerCredentials());
+            TestLedger.waitUntil(
+                    () -> assertThat(peer.collectStatuses(List.of(member))).hasSize(1));
+            assertThat(connector.apply(null).collectStatuses(List.of(member))).isEmpty();
+            MemberClient tokenHolder =
+                    connector.apply(ClientCredentials.load(secrets.getCaFile(), secrets.readToken(Role.ADMIN)));
+            assertThat(tokenHolder.askNodes(
+                            List.of(member.getRaftEndpoint()),
+                            new Request.MemberCall(new byte[0]),
+                            Duration.ofSeconds(30)))
+                    .singleElement()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        }
+    }
+
+    private static void assertForbidden(Runnable request) {
+        assertThatThrownBy(request::run)
+                .isInstanceOfSatisfying(
+                        AdminException.class, e -> assertThat(e.getHttpStatus()).isEqualTo(403));
+    }
+
+    private static SSLContext createTrustContext(Path caFile) throws Exception {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        try (InputStream input = Files.newInputStream(caFile)) {
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, factory.getTrustManagers(), null);
+        return context;
+    }
+}

@@ -1,0 +1,110 @@
+package io.epochstore.ledger.process;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.NettyTransport;
+import io.epochstore.net.RpcServer;
+import io.epochstore.net.ServerConfig;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The ledger-facing side of a storage node: it registers, follows the map, sends heartbeats and answers questions. */
+final class StubNode implements AutoCloseable {
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CAPACITY_BYTES = 1L << 30;
+    private static final NodeStatistics STATISTICS =
+            new NodeStatistics(0, 0, CAPACITY_BYTES, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0);
+
+    final Set<Digest> heldDigests = ConcurrentHashMap.newKeySet();
+
+    private final NettyEventLoop loop = new NettyEventLoop("stub-node", Throwable::printStackTrace);
+    private final MapHistory maps = new MapHistory();
+    private final Transport transport;
+    private final LedgerRequest.Register registration;
+    private final RpcServer server;
+    private volatile Response.Registered registered;
+    private volatile ClusterMap map;
+
+    StubNode(UUID clusterId, String name, List<Endpoint> members) {
+        Endpoint endpoint = new Endpoint(name, "127.0.0.1", TestLedger.allocatePort());
+        NodeProfile profile = new NodeProfile(endpoint, "", "rack-of-" + name, "host-of-" + name, CAPACITY_BYTES);
+        registration = new LedgerRequest.Register(clusterId, profile, UUID.randomUUID(), UUID.randomUUID(), 0);
+        transport = new NettyTransport(loop, clusterId, null);
+        server = RpcServer.start(
+                loop,
+                new ServerConfig(clusterId, name, endpoint.host(), endpoint.port(), null, false),
+                (request, responder) -> responder.accept(answerRequest(request)));
+        loop.execute(() -> loop.scheduleRepeating(INTERVAL_NANOS, () -> members.forEach(this::contactMember)));
+    }
+
+    boolean isRegistered() {
+        return registered != null && map != null && map.epoch() >= registered.incarnation();
+    }
+
+    ClusterMap getMap() {
+        return map;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        loop.close();
+    }
+
+    private void contactMember(Endpoint member) {
+        Request request = registered == null
+                ? registration
+                : new LedgerRequest.Heartbeat(
+                        registered.nodeId(),
+                        registered.incarnation(),
+                        maps.getEpoch(),
+                        true,
+                        List.of(),
+                        List.of(),
+                        STATISTICS,
+                        List.of(),
+                        List.of());
+        transport.sendRequest(member, Lane.INTERACTIVE, request, TIMEOUT_NANOS, this::acceptResponse);
+        transport.sendRequest(
+                member, Lane.BULK, new Request.GetMap(maps.getEpoch(), 0), TIMEOUT_NANOS, this::acceptResponse);
+    }
+
+    private void acceptResponse(Response response) {
+        if (response instanceof Response.Registered answer) {
+            registered = answer;
+        } else if (response instanceof Response.MapUpdate update && maps.applyUpdate(update)) {
+            map = maps.findMap();
+        }
+    }
+
+    private Response answerRequest(Request request) {
+        return switch (request) {
+            case Request.GetMap getMap -> maps.createUpdate(getMap.afterEpoch());
+            case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
+            case BlobRequest.CheckDigests check ->
+                new Response.Holdings(
+                        maps.getEpoch(),
+                        check.digests().stream()
+                                .map(digest -> heldDigests.contains(digest) ? Holding.ACKNOWLEDGED : Holding.ABSENT)
+                                .toList());
+            default -> new Response.Failure(ErrorCode.UNAVAILABLE, "unexpected " + request);
+        };
+    }
+}
