@@ -45,6 +45,7 @@ final class ReplicaWrite {
     private boolean needsContent;
 
     private long attemptEpoch = -1;
+    private boolean isRetry;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
     private boolean wasPresent;
@@ -98,7 +99,8 @@ final class ReplicaWrite {
             releaseBacklog();
             peer = newestPeer;
         }
-        operation.context.writeRetryCount += attemptEpoch > 0 ? 1 : 0;
+        operation.context.writeRetryCount += isRetry ? 1 : 0;
+        isRetry = true;
         state = State.BUSY;
         attemptEpoch = epoch;
         if (!needsContent) {
@@ -167,6 +169,7 @@ final class ReplicaWrite {
         if (failure.code() == ErrorCode.CONTENT_NEEDED && !needsContent) {
             state = State.IDLE;
             needsContent = true;
+            isRetry = false;
             uploadId = 0;
             operation.advance();
         } else {
