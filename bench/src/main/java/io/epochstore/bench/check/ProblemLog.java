@@ -14,12 +14,16 @@ public final class ProblemLog {
     private static final int SAMPLES_PER_REASON = 3;
 
     private final SortedMap<String, Long> counts = new TreeMap<>();
-    private final List<String> samples = new ArrayList<>();
+    private final SortedMap<String, List<String>> samples = new TreeMap<>();
 
     public synchronized void addProblems(String reason, long count, Supplier<String> sample) {
-        if (counts.merge(reason, count, Long::sum) - count < SAMPLES_PER_REASON) {
-            samples.add(sample.get());
-        }
+        counts.merge(reason, count, Long::sum);
+        addSample(reason, sample);
+    }
+
+    public synchronized void addAll(ProblemLog other) {
+        other.counts.forEach((reason, count) -> counts.merge(reason, count, Long::sum));
+        other.samples.forEach((reason, texts) -> texts.forEach(text -> addSample(reason, () -> text)));
     }
 
     /** Adds the problem of an operation whose intended start was {@code startNanos}. */
@@ -40,6 +44,13 @@ public final class ProblemLog {
     }
 
     public synchronized List<String> getSamples() {
-        return List.copyOf(samples);
+        return samples.values().stream().flatMap(List::stream).toList();
+    }
+
+    private void addSample(String reason, Supplier<String> sample) {
+        List<String> texts = samples.computeIfAbsent(reason, _ -> new ArrayList<>());
+        if (texts.size() < SAMPLES_PER_REASON) {
+            texts.add(sample.get());
+        }
     }
 }

@@ -16,7 +16,10 @@ public final class LoadRecorder {
     private static final int MAX_KEPT_FAILURES = 250_000;
 
     private final int instanceIndex;
-    private final ProblemLog problems;
+    private final ProblemLog sharedProblems;
+    /** Kept apart during the load, so that overloaded instances do not contend for one lock. */
+    private final ProblemLog problems = new ProblemLog();
+
     private final List<SecondStatistics> seconds;
     private final SecondStatistics warmup = new SecondStatistics();
     private final List<FailedOperation> failures = new ArrayList<>();
@@ -24,9 +27,9 @@ public final class LoadRecorder {
     private long failedCount;
     private long permittedCount;
 
-    public LoadRecorder(int instanceIndex, double durationSeconds, ProblemLog problems) {
+    public LoadRecorder(int instanceIndex, double durationSeconds, ProblemLog sharedProblems) {
         this.instanceIndex = instanceIndex;
-        this.problems = problems;
+        this.sharedProblems = sharedProblems;
         this.seconds = Stream.generate(SecondStatistics::new)
                 .limit((long) Math.ceil(durationSeconds))
                 .toList();
@@ -58,7 +61,7 @@ public final class LoadRecorder {
                 "unanswered", count, () -> "%d operations got neither an answer nor an error".formatted(count));
     }
 
-    /** Divides the kept failures into permitted and failed ones. Called once, after the load. */
+    /** Divides the kept failures into permitted and failed ones. Reports all problems. Called once, after the load. */
     public void classifyFailures(Predicate<FailedOperation> isPermitted) {
         for (FailedOperation failure : failures) {
             if (isPermitted.test(failure)) {
@@ -70,6 +73,7 @@ public final class LoadRecorder {
             }
         }
         failures.clear();
+        sharedProblems.addAll(problems);
     }
 
     public long getWrongCount() {

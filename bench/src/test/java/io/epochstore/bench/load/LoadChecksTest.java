@@ -124,6 +124,7 @@ class LoadChecksTest {
                         loop)
                 .join();
 
+        recorder.classifyFailures(_ -> false);
         assertThat(recorder.getFailedCount()).isEqualTo(100);
         assertThat(problems.getCounts().get("unanswered")).isBetween(1L, 25L);
     }

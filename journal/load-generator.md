@@ -1,0 +1,28 @@
+# The load generator
+
+## Problem
+
+The latency limits are 10 ms at up to 1,000,000 ops/s, and latency counts from the intended start. Any stall of the
+generator is therefore charged to the store.
+
+## Design
+
+Each client instance paces itself on its own event loop, in ticks of 250 µs, so an operation never changes threads.
+Contents are a counter-based hash of the blob's ID, which leaves 48 bytes to remember for each acknowledged blob. Blobs
+above 64 KiB are hashed on another thread.
+
+## Heap options
+
+Method: the mix of `churn.json` at 1,000,000 ops/s for 15 s, 12 instances on 16 CPUs, against a stub that regenerates each
+blob and answers at once. The machine was a 32-vCPU guest with other work on it (load average 18 to 26), so the tails are
+upper bounds. One run of each option, and two of the first.
+
+| Options | GETs served of 13.3 million | GET p50 / p99 | Cores |
+|---|---|---|---|
+| ZGC, heap free to grow to 38 GB | 2.2 and 2.0 million | 4.4 s / 5 s | 3.8 and 4.4 |
+| G1, 1 GB young generation, huge pages, pre-touched | all | 0.59 ms / 4 s, with pauses of 5 to 8 ms | 5.8 |
+| ZGC, 2 GB pre-touched, soft limit 2 GB | all | 0.33 ms / 4.6 ms | 4.6 |
+
+The first guess was that a large heap helps, since it collects less often. It was the worst option: with no collection
+for 14 s, every allocation touched new memory, and over half of the CPU time was in the kernel. The last row is the default.
+The same run showed that overloaded instances contended for the lock of the shared problem log, so each now has its own.
