@@ -6,7 +6,8 @@ A paused, killed or silently dropped replica must cost no failed operation, and 
 one paused node would get 8% of the reads and is in the replica set of 25%, so timeouts and the ledger's `DOWN` decision are far
 too slow. Meanwhile the epoch changes about twice a second, and each change refuses the writes in flight.
 
-The alternatives below were rejected by reasoning, and were not built. The figures are bounds that the client's tests assert on
+The alternatives below were rejected by reasoning, and were not built. Except in the last section, the
+figures are bounds that the client's tests assert on
 simulated time, with a one-way latency of 50 to 500 µs.
 
 ## The stale refusal carries only the epoch
@@ -46,3 +47,19 @@ fast replicas to the slow one. The write owns its source, so that a large third 
   longer than that by itself, and would have rewritten saved blobs. It now waits up to 200 ms for pending answers or a newer map.
 - An upload resumed within its first 8 chunks on a restarted node looked like reordered chunks, and would have waited for chunk
   0 until its deadline. Such an upload now starts again from 0.
+
+## First run on real processes
+
+One sequential caller against 6 nodes and 3 ledger members, with 2,000-byte blobs and every answer checked. This is a single
+run, on a 32-core machine with a load average of 60 to 95 from other work, so it shows only that a fault costs no more than the
+noise. No operation failed or was wrong.
+
+| Phase | GET count; p99; maximum (ms) | PUT count; p99; maximum (ms) | Not-found p99 (ms) |
+|---|---|---|---|
+| Healthy, 4 s | 904; 8.5; 10.9 | 113; 23.3; 29.2 | 12.6 |
+| One node paused, 3 s | 808; 6.2; 9.1 | 101; 19.2; 19.5 | 14.6 |
+| Resumed, 3 s | 840; 7.8; 92.1 | 105; 19.6; 21.9 | 12.3 |
+| One node killed, 14 s | 5,264; 5.4; 40.8 | 658; 21.8; 117.1 | 10.4 |
+
+In the same run, with a 256 MiB heap, a 512 MiB file took 6.4 s to put and 4.4 s to get, and a check of 100,000 absent digests
+took 249 to 524 ms. Both are far from their targets, and need a profile on a quiet machine.
