@@ -1,0 +1,134 @@
+package io.epochstore.simulator.check;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.SafetyCheck;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.Invariant;
+import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Compares what the ledger believes with the copies that are on the disks: I2, I3, I4 and the synced epochs. */
+final class CopyChecker implements ClusterListener {
+    private final Cluster cluster;
+    private final SavedBlobs savedBlobs;
+
+    /** The ledger's epoch when each machine last lost copies. */
+    private final Map<StorageMachine, Long> diskLossEpochs = new HashMap<>();
+
+    private Set<Integer> safeToStopIds = Set.of();
+    private long lastDiskLossEpoch;
+
+    CopyChecker(Cluster cluster, SavedBlobs savedBlobs) {
+        this.cluster = cluster;
+        this.savedBlobs = savedBlobs;
+        savedBlobs.setSaveListener(this::checkBlob);
+    }
+
+    @Override
+    public void observeCommit(LedgerState oldState, Command command, Transition transition) {
+        if (transition.delta() != null) {
+            safeToStopIds = SafetyCheck.listSafeToStop(transition.state(), _ -> true);
+            savedBlobs.listGuaranteed().forEach(this::checkBlob);
+        }
+    }
+
+    @Override
+    public void observeDiskLoss(StorageMachine machine, boolean isDetectable) {
+        lastDiskLossEpoch = cluster.getMap().epoch();
+        diskLossEpochs.put(machine, lastDiskLossEpoch);
+    }
+
+    @Override
+    public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
+        cluster.environment.countPath(digests.isEmpty() ? "node.release_of_cursors" : "node.release");
+        ClusterMap ownMap = Objects.requireNonNull(machine.getNode().findMap());
+        // A copy that is destroyed after its confirmation is the same as one destroyed after the release.
+        boolean mayHaveLostConfirmedCopy =
+                lastDiskLossEpoch >= ownMap.getAssignment(partition).current().startEpoch();
+        for (Digest digest : digests) {
+            SavedBlob blob = savedBlobs.findSaved(digest);
+            if (blob != null && !blob.isLost) {
+                Invariant.RELEASE.require(
+                        mayHaveLostConfirmedCopy || listHolders(blob).size() >= ReplicaSet.SIZE,
+                        () -> "%s released %s, which leaves holders=%s".formatted(machine, blob, listHolders(blob)));
+                checkBlob(blob);
+            }
+        }
+    }
+
+    private void checkBlob(SavedBlob blob) {
+        if (blob.isLost) {
+            return;
+        }
+        ClusterMap map = cluster.getMap();
+        Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
+        List<Integer> namedIds = assignment.listNamedNodeIds();
+        List<NodeInfo> holders = namedIds.stream()
+                .map(map::getNode)
+                .filter(node -> isPresumedHolder(node, blob))
+                .toList();
+        Invariant.TWO_COPIES.require(
+                !diskLossEpochs.isEmpty() || holders.size() >= ReplicaSet.WRITE_QUORUM,
+                () -> describeHolders(blob, "is not on two named nodes"));
+        for (SyncedEpoch entry : assignment.syncedEpochs()) {
+            NodeInfo node = map.getNode(entry.nodeId());
+            Invariant.SYNCED_EPOCH.require(
+                    entry.epoch() < blob.setEndEpoch || isPresumedHolder(node, blob),
+                    () -> describeHolders(blob, "is not on %s, syncedEpoch=%d".formatted(node.name(), entry.epoch())));
+        }
+        for (int nodeId : namedIds) {
+            if (safeToStopIds.contains(nodeId)) {
+                checkSafeToStop(blob, map.getNode(nodeId), holders);
+            }
+        }
+    }
+
+    private void checkSafeToStop(SavedBlob blob, NodeInfo node, List<NodeInfo> holders) {
+        boolean hasAcknowledged = blob.acknowledgers.contains(cluster.getMachine(node.name()));
+        long liveCount = holders.stream()
+                .filter(holder -> holder.isLive() && !(hasAcknowledged && hasStoppedBefore(holder, node)))
+                .count();
+        Invariant.SAFE_TO_STOP.require(
+                liveCount >= SafetyCheck.MIN_LIVE_COPIES,
+                () -> describeHolders(
+                        blob, "has %d live copies while %s is safe to stop".formatted(liveCount, node.name())));
+    }
+
+    /** Whether the incarnation of {@code holder} had ended before {@code node} was asked to enter maintenance. */
+    private boolean hasStoppedBefore(NodeInfo holder, NodeInfo node) {
+        long stopEpoch = cluster.getMachine(holder.name()).getStopEpoch();
+        return holder.incarnation() <= stopEpoch && stopEpoch < node.stopRequestEpoch();
+    }
+
+    /** The ledger cannot know of a disk loss until the node registers again, so until then the node counts. */
+    private boolean isPresumedHolder(NodeInfo node, SavedBlob blob) {
+        StorageMachine machine = cluster.getMachine(node.name());
+        return machine.holdsCopy(blob.digest) || diskLossEpochs.getOrDefault(machine, 0L) >= node.incarnation();
+    }
+
+    private List<StorageMachine> listHolders(SavedBlob blob) {
+        return cluster.listMachines().stream()
+                .filter(machine -> machine.holdsCopy(blob.digest))
+                .toList();
+    }
+
+    private String describeHolders(SavedBlob blob, String problem) {
+        ClusterMap map = cluster.getMap();
+        return "%s %s; holders=%s, %s"
+                .formatted(
+                        blob, problem, listHolders(blob), Traces.formatAssignment(map, map.getPartition(blob.digest)));
+    }
+}

@@ -1,0 +1,150 @@
+package io.epochstore.simulator.check;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.SafetyCheck;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.Invariant;
+import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the ledger's decisions: one history, one replacement at a time, and the admission of removals. */
+public final class LedgerChecker implements ClusterListener {
+    private final Cluster cluster;
+    private final Map<String, Long> adoptedEpochs = new HashMap<>();
+
+    /** For each partition, the set that its last replacement superseded. */
+    private final Map<Integer, ReplicaSet> replacedSets = new HashMap<>();
+
+    private final Map<OperationRequest, Long> requestNanos = new HashMap<>();
+    private final Set<OperationRequest> acceptedRequests = new HashSet<>();
+    private final Set<OperationRequest> refusedRequests = new HashSet<>();
+
+    LedgerChecker(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Records that an operator sends {@code request}, which differs from every earlier one. */
+    public void recordRequest(OperationRequest request) {
+        requestNanos.put(request, cluster.environment.readNanos());
+    }
+
+    /** Records the answer that {@code request} has had no effect. */
+    public void recordRefusal(OperationRequest request) {
+        refusedRequests.add(request);
+        checkRefusal(request);
+    }
+
+    @Override
+    public void observeAdoption(StorageMachine machine, ClusterMap map) {
+        Invariant.ORDERED_HISTORY.require(
+                map.epoch() <= cluster.getMap().epoch() && map.equals(cluster.log.getMapAt(map.epoch())),
+                () -> "%s adopted a map of epoch=%d that the ledger did not commit".formatted(machine, map.epoch()));
+        adoptedEpochs.merge(machine.getName(), map.epoch(), Math::max);
+    }
+
+    @Override
+    public void observeCommit(LedgerState oldState, Command command, Transition transition) {
+        ClusterMap oldMap = oldState.map();
+        ClusterMap map = transition.state().map();
+        MapDelta delta = transition.delta();
+        Invariant.ORDERED_HISTORY.require(
+                delta == null ? map.equals(oldMap) : map.epoch() == oldMap.epoch() + 1,
+                () -> "%s changed the map without the next epoch".formatted(command));
+        if (command instanceof Command.SubmitOperation submit
+                && transition.outcome() instanceof Outcome.Decided(Operation operation)
+                && operation.id() > oldState.lastOperationId()) {
+            checkDecision(oldMap, submit.request(), operation);
+        }
+        if (delta != null && oldMap.hasPlacement()) {
+            delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
+            checkRemovedNodes(map);
+        }
+    }
+
+    private void checkDecision(ClusterMap oldMap, OperationRequest request, Operation operation) {
+        if (operation.state() == OperationState.REFUSED) {
+            return;
+        }
+        acceptedRequests.add(request);
+        checkRefusal(request);
+        Long startNanos = requestNanos.get(request);
+        for (int partition = 0; partition < oldMap.assignments().size(); partition++) {
+            boolean isAffected = operation.nodeIds().stream().anyMatch(oldMap.getAssignment(partition)::namesNode);
+            if (request.type().isRemoval() && startNanos != null && isAffected) {
+                checkAdmission(oldMap, partition, operation, startNanos);
+            }
+        }
+    }
+
+    private void checkAdmission(ClusterMap map, int partition, Operation operation, long startNanos) {
+        boolean isMaintenance = operation.getType() == OperationType.MAINTENANCE;
+        long copyCount = map.getAssignment(partition).syncedEpochs().stream()
+                .map(entry -> map.getNode(entry.nodeId()))
+                .filter(node ->
+                        node.isLive() && !(isMaintenance && operation.nodeIds().contains(node.id())))
+                .filter(node -> cluster.getMachine(node.name()).hasRunSince(startNanos))
+                .count();
+        Invariant.SAFE_REMOVAL.require(
+                copyCount >= SafetyCheck.MIN_LIVE_COPIES,
+                () -> "%s was accepted with copyCount=%d in %s"
+                        .formatted(operation.request(), copyCount, Traces.formatAssignment(map, partition)));
+    }
+
+    private void checkRefusal(OperationRequest request) {
+        Invariant.SAFE_REMOVAL.require(
+                !(refusedRequests.contains(request) && acceptedRequests.contains(request)),
+                () -> request + " was refused, and took effect");
+    }
+
+    private void checkReplacement(ClusterMap oldMap, ClusterMap map, int partition) {
+        ReplicaSet oldSet = oldMap.getAssignment(partition).current();
+        long replacedCount = map.getAssignment(partition).current().listNodeIds().stream()
+                .filter(id -> !oldSet.contains(id))
+                .count();
+        if (replacedCount == 0) {
+            return;
+        }
+        ReplicaSet gate = replacedSets.put(
+                partition, new ReplicaSet(oldSet.nodeId0(), oldSet.nodeId1(), oldSet.nodeId2(), 0, map.epoch(), false));
+        Invariant.REPLACEMENT_GATE.require(
+                replacedCount == 1 && (gate == null || isGateOpen(map, gate)),
+                () -> "replacedCount=%d after gate=%s in %s"
+                        .formatted(replacedCount, gate, Traces.formatAssignment(map, partition)));
+    }
+
+    /** An operator's declaration opens a gate whose members have all failed. */
+    private boolean isGateOpen(ClusterMap map, ReplicaSet gate) {
+        List<NodeInfo> members = gate.listNodeIds().stream().map(map::getNode).toList();
+        return members.stream().anyMatch(node -> adoptedEpochs.getOrDefault(node.name(), 0L) >= gate.endEpoch())
+                || members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
+    }
+
+    private static void checkRemovedNodes(ClusterMap map) {
+        for (NodeInfo node : map.nodes()) {
+            if (node.state() == NodeState.DRAINED || node.state() == NodeState.RETIRED) {
+                Invariant.SAFE_REMOVAL.require(
+                        map.assignments().stream().noneMatch(assignment -> assignment.namesNode(node.id())),
+                        () -> "a set of epoch=%d names %s in state=%s"
+                                .formatted(map.epoch(), node.name(), node.state()));
+            }
+        }
+    }
+}

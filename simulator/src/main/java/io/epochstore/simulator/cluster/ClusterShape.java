@@ -1,0 +1,32 @@
+package io.epochstore.simulator.cluster;
+
+import io.epochstore.core.settings.Settings;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The size and settings with which a simulated cluster is created.
+ *
+ * @param nodeCount the nodes of the first placement
+ * @param spareCount further nodes that run and are {@code PENDING}
+ */
+public record ClusterShape(
+        int nodeCount, int spareCount, int rackCount, int memberCount, int partitionBits, Settings settings) {
+    /** Returns a small cluster, with timeouts so short that a run of half a minute passes them often. */
+    public static ClusterShape drawShape(Environment environment) {
+        RandomGenerator random = environment.random;
+        Settings settings = Settings.DEFAULTS
+                .withValue("down_timeout", environment.pickElement(List.of("1500ms", "2s", "4s")))
+                .withValue("repair_delay", environment.pickElement(List.of("1s", "4s", "10m")))
+                .withValue("maintenance_timeout", environment.pickElement(List.of("4s", "1h")))
+                .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")));
+        boolean isLarge = environment.drawChance(0.02);
+        return new ClusterShape(
+                isLarge ? random.nextInt(8, 16) : random.nextInt(3, 7),
+                random.nextInt(3),
+                random.nextInt(1, 5),
+                environment.drawChance(0.1) ? 5 : 3,
+                isLarge ? 6 : random.nextInt(1, 4),
+                settings);
+    }
+}

@@ -1,0 +1,163 @@
+package io.epochstore.simulator.driver;
+
+import io.epochstore.client.GetResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.simulator.check.Checkers;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.Invariant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Random reads, writes and existence checks from several clients. Most come in bursts around each new epoch, where the
+ * races are. Some go through a new client with an old map.
+ */
+public final class Workload implements ClusterListener {
+    private static final int CLIENT_COUNT = 3;
+    private static final int MAX_BLOB_COUNT = 120;
+    private static final int BULK_BLOB_COUNT = 2500;
+    private static final int RECENT_BLOB_COUNT = 6;
+
+    private final Cluster cluster;
+    private final Checkers checkers;
+    private final Environment environment;
+    private final boolean areReadsGuaranteed;
+    private final List<Client> clients = new ArrayList<>();
+    private final List<Client> staleClients = new ArrayList<>();
+    private final List<Digest> digests = new ArrayList<>();
+    private int remainingLargeBlobs;
+    private boolean isRunning;
+
+    /** With {@code areReadsGuaranteed}, a failed read of a saved blob is a violation. */
+    public Workload(Cluster cluster, Checkers checkers, boolean areReadsGuaranteed) {
+        this.cluster = cluster;
+        this.checkers = checkers;
+        this.environment = cluster.environment;
+        this.areReadsGuaranteed = areReadsGuaranteed;
+        remainingLargeBlobs = environment.drawChance(0.01) ? 2 : 0;
+        for (int index = 1; index <= CLIENT_COUNT; index++) {
+            clients.add(new Client(cluster, checkers, "client" + index));
+        }
+        cluster.addListener(this);
+    }
+
+    public List<Client> listClients() {
+        return Collections.unmodifiableList(clients);
+    }
+
+    public void start() {
+        isRunning = true;
+        if (environment.drawChance(0.003)) {
+            // Fills pages of the digest logs, and makes backfills so large that they wait for slots.
+            for (int index = 0; index < BULK_BLOB_COUNT; index++) {
+                clients.getFirst().putBlob(environment.createBlob(8), _ -> {});
+            }
+        }
+        runPeriodically();
+    }
+
+    public void stop() {
+        isRunning = false;
+    }
+
+    public boolean isIdle() {
+        return clients.stream().allMatch(Client::isIdle)
+                && staleClients.stream().allMatch(Client::isIdle);
+    }
+
+    /** Starts {@code count} operations within the next {@code maxMillis}. */
+    public void startBurst(int count, double maxMillis) {
+        for (int index = 0; index < count; index++) {
+            environment.scheduler.schedule(environment.drawNanos(0.1, maxMillis), this::startOperation);
+        }
+    }
+
+    @Override
+    public void observeCommit(LedgerState oldState, Command command, Transition transition) {
+        if (isRunning && transition.delta() != null) {
+            startBurst(2, 100);
+        }
+    }
+
+    private void runPeriodically() {
+        if (isRunning) {
+            startOperation();
+            environment.scheduler.schedule(environment.drawNanos(20, 1000), this::runPeriodically);
+        }
+    }
+
+    private void startOperation() {
+        if (!isRunning) {
+            return;
+        }
+        Client client = pickClient();
+        int choice = environment.random.nextInt(100);
+        if (digests.isEmpty() || (choice < 40 && digests.size() < MAX_BLOB_COUNT)) {
+            Digest digest = environment.createBlob(drawSize());
+            digests.add(digest);
+            writeAndRead(client, digest);
+        } else if (choice < 50) {
+            writeAndRead(client, pickDigest());
+        } else if (choice < 80) {
+            readBlob(client, pickDigest());
+        } else if (choice < 90) {
+            readBlob(client, drawUnwrittenDigest());
+        } else {
+            client.findMissing(List.of(pickDigest(), pickDigest(), drawUnwrittenDigest()));
+        }
+    }
+
+    private void writeAndRead(Client writer, Digest digest) {
+        writer.putBlob(digest, _ -> {
+            if (isRunning) {
+                readBlob(pickClient(), digest);
+            }
+        });
+    }
+
+    private void readBlob(Client client, Digest digest) {
+        boolean mustSucceed = areReadsGuaranteed && checkers.savedBlobs().findSaved(digest) != null;
+        client.getBlob(
+                digest,
+                result -> Invariant.READABLE.require(
+                        !mustSucceed || result instanceof GetResult.Found,
+                        () -> "a read of %s with at most one node down gave %s".formatted(digest, result)));
+    }
+
+    private Client pickClient() {
+        ClusterMap oldMap =
+                cluster.log.getMapAt(Math.max(1, cluster.getMap().epoch() - environment.random.nextInt(12)));
+        if (!oldMap.hasPlacement() || environment.drawChance(0.8)) {
+            return environment.pickElement(clients);
+        }
+        Client client = new Client(cluster, checkers, "stale" + staleClients.size());
+        client.adoptMap(oldMap);
+        staleClients.add(client);
+        return client;
+    }
+
+    private Digest pickDigest() {
+        int first = environment.drawChance(0.6) ? Math.max(0, digests.size() - RECENT_BLOB_COUNT) : 0;
+        return environment.pickElement(digests.subList(first, digests.size()));
+    }
+
+    private Digest drawUnwrittenDigest() {
+        return new Digest(environment.random.nextLong(), 0, 0, 0);
+    }
+
+    private int drawSize() {
+        if (remainingLargeBlobs > 0 && environment.drawChance(0.1)) {
+            remainingLargeBlobs--;
+            return environment.pickElement(List.of(Limits.MAX_INLINE_BYTES + 1, Limits.CHUNK_BYTES + 1000));
+        }
+        return environment.drawChance(0.01) ? 0 : environment.random.nextInt(1, 300);
+    }
+}

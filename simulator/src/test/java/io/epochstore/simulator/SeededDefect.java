@@ -1,0 +1,54 @@
+package io.epochstore.simulator;
+
+/** Mistakes that an implementation of the protocol could plausibly make. The simulator must notice each. */
+enum SeededDefect {
+    NO_FENCE("node.replica.WriteHandler", "if (epoch < view.getReportedEpoch())", "if (false)"),
+    ACKNOWLEDGMENT_BEFORE_FSYNC("node.replica.WriteHandler", "int pendingCount = 2;", "int pendingCount = 1;"),
+    NO_FSYNC("store.ActiveSegment", "file.write(position, parts); file.sync();", "file.write(position, parts);"),
+    NO_MAJORITY_CHECK(
+            "node.replica.WriteHandler",
+            "majorityCheck.awaitMajority(acknowledgment);",
+            "acknowledgment.complete(true);"),
+    ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
+            "client.operation.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
+    NOT_FOUND_FROM_ONE_REPLICA(
+            "client.operation.ReplicaAnswers",
+            "return isMapFresh && isCoveredByAbsent();",
+            "return countAnswers(Answer.ABSENT) > 0;"),
+    NOT_FOUND_FROM_STALE_MAP(
+            "client.operation.ReplicaAnswers",
+            "return isMapFresh && isCoveredByAbsent();",
+            "return isCoveredByAbsent();"),
+    NOT_FOUND_WITH_TWO_LOST_MEMBERS("core.map.CoverRule", "lostCount <= 1", "lostCount <= 2"),
+    SETTLING_FROM_ONE_SOURCE(
+            "node.sync.PartitionSync",
+            "!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)",
+            "sourceId == selfId"),
+    CURSOR_PASSES_MISSING_BLOB("node.sync.LogPuller", "source.hasGap |= !holdsEveryBlob", "source.hasGap |= false"),
+    PULL_OVERTAKES_FSYNC(
+            "node.sync.LogServer",
+            "context.store().awaitWrites(result -> responder.accept(readPages(",
+            "context.loop().execute(() -> responder.accept(readPages("),
+    RELEASE_WITHOUT_CONFIRMATION(
+            "node.sync.Releaser", "if (page.entries().isEmpty() && page.isAtEnd())", "if (page.isAtEnd())"),
+    EPOCH_REPORTED_BEFORE_REGISTRATION(
+            "node.membership.LocalView", "return self == null ? 0 : history.getEpoch();", "return history.getEpoch();"),
+    RESTART_KEEPS_SYNCED_EPOCH("ledger.state.Registration", "!registeredIds.contains(entry.nodeId())", "true"),
+    NO_REPLACEMENT_GATE("ledger.state.Replacement", "return gate == null ||", "return true ||"),
+    SAFE_TO_STOP_WITH_ONE_COPY("ledger.state.SafetyCheck", "return count >= MIN_LIVE_COPIES;", "return count >= 1;"),
+    ADMISSION_WITHOUT_PROBES("ledger.state.SafetyCheck", "&& evidence.hasResponded(map.getNode(id))", "");
+
+    private final String className;
+    private final String original;
+    private final String replacement;
+
+    SeededDefect(String className, String original, String replacement) {
+        this.className = className;
+        this.original = original;
+        this.replacement = replacement;
+    }
+
+    SourcePatch getPatch() {
+        return new SourcePatch(className, original, replacement);
+    }
+}

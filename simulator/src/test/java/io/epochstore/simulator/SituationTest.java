@@ -1,0 +1,275 @@
+package io.epochstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.coordinator.AdminResult;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.view.OperationView;
+import io.epochstore.simulator.check.SavedBlob;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterShape;
+import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.LedgerMember;
+import io.epochstore.simulator.cluster.StorageMachine;
+import io.epochstore.simulator.driver.Client;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Situations in which users of other stores have lost data or service. Each ends with convergence and the audit. */
+class SituationTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int BLOB_COUNT = 24;
+
+    private final Environment environment = new Environment(1, null);
+    private final Simulation simulation =
+            new Simulation(environment, new ClusterShape(5, 0, 5, 3, 3, Settings.DEFAULTS));
+    private final Cluster cluster = simulation.cluster;
+    private final Client client = new Client(cluster, simulation.checkers, "client");
+    private final StorageMachine victim = cluster.getMachine("A");
+    private final List<StorageMachine> others = cluster.listMachines().subList(1, 5);
+    private final List<Digest> digests = writeNewBlobs();
+
+    @AfterEach
+    void auditCluster() {
+        simulation.recoverAndAudit(client::isIdle);
+        assertThat(simulation.checkers.savedBlobs().listGuaranteed())
+                .extracting(SavedBlob::getDigest)
+                .containsAll(digests);
+    }
+
+    @Test
+    void drainWaitsWhileItsTargetsHaveNoSpace() {
+        Runnable resumeSync = holdBackSync();
+        assertThat(submitOperation(OperationType.DRAIN).state()).isEqualTo(OperationState.RUNNING);
+        others.forEach(
+                machine -> machine.getDisk().setCapacityBytes(machine.getDisk().getAllocatedBytes()));
+        resumeSync.run();
+
+        runFor(Duration.ofSeconds(30));
+        assertThat(getVictimNode().state()).isEqualTo(NodeState.DRAINING);
+        assertBlobsReadable(client);
+
+        others.forEach(machine -> machine.getDisk().setCapacityBytes(Long.MAX_VALUE));
+        waitForState(NodeState.DRAINED);
+    }
+
+    @Test
+    void drainSurvivesKillsOfSourceTargetAndLeaderBetweenCancels() {
+        Runnable resumeSync = holdBackSync();
+        List<Runnable> kills = List.of(
+                () -> victim.stop(StorageMachine.StopKind.KILL),
+                () -> others.getFirst().stop(StorageMachine.StopKind.POWER_LOSS),
+                () -> cluster.log.findLeader().stop());
+        for (Runnable kill : kills) {
+            OperationView drain = submitOperation(OperationType.DRAIN);
+            assertThat(drain.state()).isEqualTo(OperationState.RUNNING);
+            runFor(Duration.ofSeconds(2));
+            kill.run();
+            runFor(Duration.ofSeconds(2));
+            assertBlobsReadable(client);
+            cluster.log.findLeader().callAdmin(admin -> admin.cancelOperation(drain.id(), "test", _ -> {}));
+            waitForState(NodeState.ACTIVE);
+            cluster.listMachines().forEach(StorageMachine::start);
+            cluster.log.listMembers().forEach(LedgerMember::start);
+            resumeSync.run();
+            runFor(Duration.ofSeconds(15));
+            resumeSync = holdBackSync();
+        }
+        resumeSync.run();
+        submitOperation(OperationType.DRAIN);
+        waitForState(NodeState.DRAINED);
+    }
+
+    @Test
+    void duplicateWritesFromOldMapAreSavedInTheNewEpoch() {
+        ClusterMap oldMap = cluster.getMap();
+        holdBackSyncFor(Duration.ofSeconds(5));
+        submitOperation(OperationType.DRAIN);
+        runFor(Duration.ofSeconds(3));
+
+        for (Digest digest : digests) {
+            Client staleClient = new Client(cluster, simulation.checkers, "stale" + digest);
+            staleClient.adoptMap(oldMap);
+            assertThat(this.<PutResult>waitForResult(callback -> staleClient.putBlob(digest, callback)))
+                    .isInstanceOfSatisfying(
+                            PutResult.Saved.class,
+                            saved -> assertThat(saved.epoch()).isGreaterThan(oldMap.epoch()));
+        }
+        assertThat(environment.getCounters().get("node.refusal.STALE_EPOCH")).isGreaterThanOrEqualTo(BLOB_COUNT);
+        waitForState(NodeState.DRAINED);
+    }
+
+    @Test
+    void maintenanceSurvivesRestartOfWholeLedgerAndMovesNoData() {
+        submitOperation(OperationType.MAINTENANCE);
+        waitForState(NodeState.MAINTENANCE);
+        victim.stop(StorageMachine.StopKind.KILL);
+        cluster.log.listMembers().forEach(LedgerMember::stop);
+        runFor(Duration.ofSeconds(5));
+        cluster.log.listMembers().forEach(LedgerMember::start);
+
+        runFor(Duration.ofMinutes(1));
+        assertThat(getVictimNode().state()).isEqualTo(NodeState.MAINTENANCE);
+        assertThat(others).allMatch(machine -> machine.getNode().getStatistics().movedBytes() == 0);
+        assertBlobsReadable(client);
+        writeNewBlobs();
+    }
+
+    @Test
+    void clientServesEveryRequestWhileOneReplicaDropsItsTraffic() {
+        Runnable heal = environment.addFilter(
+                (source, target, _) -> source.equals(client.getEndpoint()) && target.equals(victim.getEndpoint()));
+        for (int round = 0; round < 10; round++) {
+            writeNewBlobs();
+            assertBlobsReadable(client);
+            runFor(Duration.ofSeconds(6));
+        }
+        heal.run();
+    }
+
+    @Test
+    void nodeAndLedgerMemberReturnWithEmptyDirectories() {
+        LedgerMember leader = cluster.log.findLeader();
+        leader.stop();
+        victim.wipeDisk();
+        leader.start();
+        victim.start();
+
+        assertBlobsReadable(client);
+        simulation.waitUntil(
+                "A is a full holder again",
+                TIMEOUT,
+                () -> victim.getStore().getStatus().blobCount() > 0);
+    }
+
+    @Test
+    void wallClocksAnHourApartDecideNothing() {
+        submitOperation(OperationType.MAINTENANCE);
+        waitForState(NodeState.MAINTENANCE);
+        long offsetMillis = 0;
+        for (LedgerMember member : cluster.log.listMembers()) {
+            offsetMillis += TimeUnit.HOURS.toMillis(1);
+            member.shiftWallClock(offsetMillis);
+        }
+        others.getFirst().shiftWallClock(-offsetMillis);
+        runFor(Duration.ofSeconds(5));
+        long epoch = cluster.getMap().epoch();
+
+        for (int round = 0; round < 5; round++) {
+            cluster.log.electLeader();
+            runFor(Duration.ofSeconds(15));
+            writeNewBlobs();
+        }
+        assertThat(cluster.getMap().epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void repeatedPausesOfThreeSecondsMakeNoEpoch() {
+        runFor(Duration.ofSeconds(5));
+        long epoch = cluster.getMap().epoch();
+        for (int round = 0; round < 10; round++) {
+            victim.getLoop().pause();
+            writeNewBlobs();
+            runFor(Duration.ofSeconds(3));
+            victim.getLoop().resume();
+            runFor(Duration.ofSeconds(7));
+        }
+        assertThat(cluster.getMap().epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void sideWithoutLedgerMajorityServesReadsAndRefusesChanges() {
+        runFor(Duration.ofSeconds(3));
+        LedgerMember leader = cluster.log.findLeader();
+        List<Endpoint> minority = new ArrayList<>(cluster.listNodeEndpoints());
+        minority.add(leader.getEndpoint());
+        environment.network.partition(
+                minority,
+                cluster.log.listEndpoints().stream()
+                        .filter(endpoint -> !minority.contains(endpoint))
+                        .toList());
+        victim.stop(StorageMachine.StopKind.POWER_LOSS);
+        victim.start();
+
+        AdminResult<OperationView> drain = waitForResult(
+                callback -> simulation.operator.submitOperation(leader, OperationType.DRAIN, List.of("B"), callback));
+        PutResult write = waitForResult(callback -> client.putBlob(environment.createBlob(16), callback));
+
+        assertThat(drain).isInstanceOf(AdminResult.Failure.class);
+        assertThat(write)
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(ErrorCode.NO_QUORUM));
+        assertBlobsReadable(client);
+        environment.network.healPartitions();
+    }
+
+    private List<Digest> writeNewBlobs() {
+        List<Digest> written = Stream.generate(() -> environment.createBlob(200))
+                .limit(BLOB_COUNT)
+                .toList();
+        for (Digest digest : written) {
+            assertThat(this.<PutResult>waitForResult(callback -> client.putBlob(digest, callback)))
+                    .isInstanceOf(PutResult.Saved.class);
+        }
+        return written;
+    }
+
+    private void assertBlobsReadable(Client reader) {
+        for (Digest digest : digests) {
+            assertThat(this.<GetResult>waitForResult(callback -> reader.getBlob(digest, callback)))
+                    .isInstanceOf(GetResult.Found.class);
+        }
+    }
+
+    private OperationView submitOperation(OperationType type) {
+        AdminResult<OperationView> result = waitForResult(callback -> simulation.operator.submitOperation(
+                cluster.log.findLeader(), type, List.of(victim.getName()), callback));
+        assertThat(result).isInstanceOf(AdminResult.Success.class);
+        return ((AdminResult.Success<OperationView>) result).value();
+    }
+
+    private <T> T waitForResult(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        simulation.waitUntil("the call has a result", TIMEOUT, () -> !results.isEmpty());
+        return results.getFirst();
+    }
+
+    private Runnable holdBackSync() {
+        return environment.addFilter((_, _, message) -> message instanceof SyncRequest.FetchBlobs);
+    }
+
+    private void holdBackSyncFor(Duration duration) {
+        environment.scheduler.schedule(duration.toNanos(), holdBackSync());
+    }
+
+    private void waitForState(NodeState expected) {
+        simulation.waitUntil("A is " + expected, TIMEOUT, () -> getVictimNode().state() == expected);
+    }
+
+    private NodeInfo getVictimNode() {
+        return cluster.getMap().findNode(victim.getName());
+    }
+
+    private void runFor(Duration duration) {
+        environment.scheduler.runFor(duration);
+    }
+}
