@@ -7,6 +7,7 @@ import io.epochstore.cli.common.Table;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,8 +36,10 @@ public final class SettingsCommand {
 
     @Command(name = "set", description = "Change settings, all or none, without a restart.")
     void setSettings(@Parameters(paramLabel = "KEY=VALUE", arity = "1..*") Map<String, String> values) {
-        values.forEach(Settings.DEFAULTS::withValue);
-        JsonNode document = connection.callAdmin(client -> client.updateSettings(values));
+        Map<String, String> valuesByKey = new TreeMap<>();
+        values.forEach((key, value) -> valuesByKey.put(Setting.parseKey(key).getKey(), value));
+        valuesByKey.forEach(Settings.DEFAULTS::withValue);
+        JsonNode document = connection.callAdmin(client -> client.updateSettings(valuesByKey));
         output.printResult(document, () -> formatSettings(document));
     }
 
