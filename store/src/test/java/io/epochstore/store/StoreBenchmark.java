@@ -1,0 +1,247 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Measures the store on a real disk under Linux. docs/storage.md has the command and the results. */
+final class StoreBenchmark {
+    private static final StoreOptions OPTIONS = StoreOptions.createDefault(new UUID(1, 2), "benchmark");
+    private static final int PARTITION_BITS = 8;
+    private static final int SMALL_BYTES = 3000;
+    private static final int CHUNK = Limits.CHUNK_BYTES;
+
+    private final Path directory;
+
+    private StoreBenchmark(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Takes a directory in which to create temporary files, and the names of the benchmarks. */
+    static void main(String[] arguments) throws Exception {
+        for (String name : Arrays.asList(arguments).subList(1, arguments.length)) {
+            Path directory = Files.createTempDirectory(Path.of(arguments[0]), "store-benchmark");
+            try {
+                new StoreBenchmark(directory).run(name.split(":", -1));
+            } finally {
+                try (Stream<Path> paths = Files.walk(directory)) {
+                    for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                        Files.delete(path);
+                    }
+                }
+            }
+        }
+    }
+
+    private void run(String[] fields) throws Exception {
+        System.out.print(String.join(":", fields) + " ");
+        switch (fields[0]) {
+            case "append" -> measureAppends(Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+            case "bulk" -> measureBulkAppends();
+            case "stream" -> measureStream();
+            case "read" -> measureReads();
+            case "scale" -> measureScale(Integer.parseInt(fields[1]));
+            case "reclaim" ->
+                measureReclamation(
+                        Integer.parseInt(fields[1]),
+                        Integer.parseInt(fields[2]),
+                        new ReclaimPolicy(
+                                Integer.parseInt(fields[3]),
+                                Double.parseDouble(fields[4]),
+                                ReclaimPolicy.DEFAULT.bytesPerSecond()));
+            default -> throw new IllegalArgumentException("unknown benchmark " + fields[0]);
+        }
+    }
+
+    private void measureAppends(int storeCount, int blobsPerSecond) throws Exception {
+        List<RealStoreFixture> fixtures = new ArrayList<>();
+        for (int index = 0; index < storeCount; index++) {
+            fixtures.add(new RealStoreFixture(directory.resolve("store" + index), OPTIONS, PARTITION_BITS));
+        }
+        List<AppendLoad> loads = fixtures.stream()
+                .map(fixture -> new AppendLoad(fixture, SMALL_BYTES, 1))
+                .toList();
+        loads.forEach(load -> load.appendAll(20_000, 64));
+        loads.forEach(load -> load.startOpenLoop(blobsPerSecond));
+        Thread.sleep(5000);
+        System.out.println(AppendLoad.formatLatencies(
+                loads.stream().flatMap(load -> load.stopOpenLoop().stream()).toList()));
+        for (RealStoreFixture fixture : fixtures) {
+            fixture.close();
+        }
+    }
+
+    private void measureBulkAppends() throws IOException {
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            AppendLoad load = new AppendLoad(fixture, CHUNK, 0);
+            long startNanos = System.nanoTime();
+            load.appendAll(2048, 32);
+            System.out.printf("%.0f MiB/s%n", 2048 / getSecondsSince(startNanos));
+        }
+    }
+
+    private void measureStream() throws IOException {
+        int chunkCount = 4096;
+        byte[] chunk = TestBlob.createRandom(new SplittableRandom(), CHUNK).content();
+        MessageDigest hasher = Digest.createHasher();
+        long hashStartNanos = System.nanoTime();
+        IntStream.range(0, chunkCount).forEach(_ -> hasher.update(chunk));
+        double hashRate = chunkCount / getSecondsSince(hashStartNanos);
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            long startNanos = System.nanoTime();
+            WriteResult result = fixture.awaitResult(callback -> {
+                BlobStore.Upload upload =
+                        fixture.store.beginUpload(Digest.fromBytes(hasher.digest()), (long) chunkCount * CHUNK);
+                for (int index = 0; index < Limits.UPLOAD_WINDOW_CHUNKS; index++) {
+                    writeChunks(upload, chunk, index, chunkCount, callback);
+                }
+            });
+            System.out.printf(
+                    "%s %.0f MiB/s, SHA-256 %.0f MiB/s%n", result, chunkCount / getSecondsSince(startNanos), hashRate);
+        }
+    }
+
+    private static void writeChunks(
+            BlobStore.Upload upload, byte[] chunk, int index, int chunkCount, Consumer<WriteResult> callback) {
+        upload.writeChunk(chunk, _ -> {
+            if (index == chunkCount - 1) {
+                upload.commit(callback);
+            } else if (index + Limits.UPLOAD_WINDOW_CHUNKS < chunkCount) {
+                writeChunks(upload, chunk, index + Limits.UPLOAD_WINDOW_CHUNKS, chunkCount, callback);
+            }
+        });
+    }
+
+    private void measureReads() throws IOException {
+        int blobCount = 600_000;
+        int coldReadCount = 20_000;
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            AppendLoad load = new AppendLoad(fixture, SMALL_BYTES, 1);
+            load.appendAll(blobCount, 2048);
+            ReadLoad reads = new ReadLoad(fixture, load, blobCount);
+            reads.timeReads(1_000_000, 1);
+            System.out.printf("cached %.2f us", reads.timeReads(1_000_000, 1));
+            System.out.printf(
+                    " (%.2f us of 1000 hot blobs); ", new ReadLoad(fixture, load, 1000).timeReads(1_000_000, 1));
+            evictCache(directory);
+            long startBytes = readIoCounter("read_bytes");
+            double seconds = reads.timeReads(coldReadCount, 64);
+            System.out.printf(
+                    "uncached %.0f reads/s, %d device bytes per read%n",
+                    coldReadCount / seconds, (readIoCounter("read_bytes") - startBytes) / coldReadCount);
+        }
+    }
+
+    private void measureScale(int blobCount) throws IOException {
+        AppendLoad load;
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            load = new AppendLoad(fixture, 16, 0);
+            long startNanos = System.nanoTime();
+            load.appendAll(blobCount, 16_384);
+            System.out.printf(
+                    "%.0f appends/s, %.1f bytes per blob; ",
+                    blobCount / getSecondsSince(startNanos), (double) fixture.store.getIndexBytes() / blobCount);
+        }
+        // A crash leaves the last segment without its summary.
+        try (Stream<Path> paths = Files.list(directory)) {
+            Files.delete(paths.filter(path -> path.toString().endsWith(".summary"))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow());
+        }
+        evictCache(directory);
+        long startNanos = System.nanoTime();
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            System.out.printf(
+                    "recovered %d blobs in %.1f s, %.1f bytes per blob%n",
+                    fixture.getStatus().blobCount(),
+                    getSecondsSince(startNanos),
+                    (double) fixture.store.getIndexBytes() / blobCount);
+            new ReadLoad(fixture, load, blobCount).timeReads(10_000, 64);
+        }
+    }
+
+    private void measureReclamation(int meanBytes, int releasedPercent, ReclaimPolicy policy) throws Exception {
+        try (RealStoreFixture fixture =
+                openStore(OPTIONS.withSegmentBytes(32 << 20).withReclaimPolicy(policy))) {
+            new AppendLoad(fixture, meanBytes, 1).appendAll((512L << 20) / meanBytes, 32);
+            Thread.sleep(1000);
+            AppendLoad load = new AppendLoad(fixture, SMALL_BYTES, 1);
+            long usedBytes = fixture.getStatus().usedBytes();
+            long allocatedBytes = measureAllocatedBytes();
+            long startWrittenBytes = readIoCounter("wchar");
+            fixture.loop.execute(() -> IntStream.range(0, (releasedPercent << PARTITION_BITS) / 100)
+                    .forEach(fixture.store::releasePartition));
+            long releasedBytes = usedBytes - fixture.getStatus().usedBytes();
+            Thread.sleep(3000);
+
+            load.startOpenLoop(500);
+            long startNanos = System.nanoTime();
+            double seconds = 0;
+            for (long lastBytes = -1; getSecondsSince(startNanos) < seconds + 2; Thread.sleep(100)) {
+                long reclaimableBytes = fixture.getStatus().reclaimableBytes();
+                seconds = reclaimableBytes == lastBytes ? seconds : getSecondsSince(startNanos);
+                lastBytes = reclaimableBytes;
+            }
+            String latencies = AppendLoad.formatLatencies(load.stopOpenLoop());
+            System.out.printf(
+                    "freed %.0f%% of the released bytes, wrote %.1f%% of the stored bytes, in %.1f s; appends %s%n",
+                    100.0 * (allocatedBytes + load.appendedBytes - measureAllocatedBytes()) / releasedBytes,
+                    100.0 * (readIoCounter("wchar") - startWrittenBytes - load.appendedBytes) / usedBytes,
+                    seconds,
+                    latencies);
+        }
+    }
+
+    private RealStoreFixture openStore(StoreOptions options) throws IOException {
+        return new RealStoreFixture(directory, options, PARTITION_BITS);
+    }
+
+    private long measureAllocatedBytes() throws IOException {
+        Process process = new ProcessBuilder("du", "-s", "-B1", directory.toString()).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return Long.parseLong(output.substring(0, output.indexOf('\t')));
+    }
+
+    private static void evictCache(Path directory) throws IOException {
+        new ProcessBuilder(
+                        "find",
+                        directory.toString(),
+                        "-type",
+                        "f",
+                        "-exec",
+                        "dd",
+                        "if={}",
+                        "iflag=nocache",
+                        "count=0",
+                        "status=none",
+                        ";")
+                .inheritIO()
+                .start()
+                .onExit()
+                .join();
+    }
+
+    private static long readIoCounter(String name) throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/io")).stream()
+                .filter(line -> line.startsWith(name + ": "))
+                .mapToLong(line -> Long.parseLong(line.substring(name.length() + 2)))
+                .sum();
+    }
+
+    private static double getSecondsSince(long startNanos) {
+        return (System.nanoTime() - startNanos) / 1e9;
+    }
+}
