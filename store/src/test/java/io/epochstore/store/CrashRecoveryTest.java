@@ -6,7 +6,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded runs of {@link CrashModel}. {@code -Dstore.seedCount=N} runs more. */
 final class CrashRecoveryTest {
-    private static final int SEED_COUNT = Integer.getInteger("store.seedCount", 300);
+    private static final int SEED_COUNT = Integer.getInteger("store.seedCount", 500);
     private static final int STEP_COUNT = 400;
 
     @ParameterizedTest(name = "isDamageAllowed={0}")

@@ -157,6 +157,22 @@ final class DamageTest {
     }
 
     @Test
+    void renewsPositionsWhenLostRecordReappears() throws IOException {
+        TestBlob blob = fixture.storeBlobs(2, SIZE).getFirst();
+        fixture.disk.flipBit(FIRST_SEGMENT, 0);
+        fixture.restart();
+        fixture.storeBlobs(40, SIZE);
+        fixture.saveCursors(CURSOR);
+        LogPosition peerCursor = fixture.store.getLogEnd(blob.getPartition());
+
+        fixture.disk.flipBit(FIRST_SEGMENT, 0);
+        fixture.disk.deleteFile(FileNames.formatSummary(1));
+        fixture.restart();
+
+        assertThat(fixture.listLog(blob.getPartition(), peerCursor)).contains(blob.digest());
+    }
+
+    @Test
     void refusesToFormatOverDataWithoutIdentity() throws IOException {
         fixture.storeBlob(SIZE);
         fixture.truncateFile("identity.0", 3);

@@ -21,20 +21,25 @@ public record Checkpoint(
         NavigableMap<Long, Long> incarnations,
         int scrubPartition,
         List<Partition> partitions) {
+    /** Stands for the incarnation of the next activation. */
+    public static final long NEXT_INCARNATION = -1;
+
     public static final Codec<Checkpoint> CODEC = Codecs.derive(Checkpoint.class);
 
     /**
      * The state of one partition.
      *
      * @param releasedBelow its blobs with a lower sequence are released
-     * @param sequenceHash the sum of a hash of each listed sequence. If recovery gets another sum, a blob is lost, and
-     *     {@code cursors} are void
+     * @param sequenceHash the sum of a hash of each listed sequence. If recovery gets another sum, a blob is lost or has
+     *     reappeared, so {@code cursors} and the log's positions are void
+     * @param minIncarnation the least incarnation of its log positions, or {@link #NEXT_INCARNATION}
      * @param removedSequences the damaged copies that were replaced or discarded
      */
     public record Partition(
             int partition,
             long releasedBelow,
             long sequenceHash,
+            long minIncarnation,
             NavigableMap<Integer, LogPosition> cursors,
             List<Long> removedSequences,
             List<Long> damagedSequences) {}

@@ -53,12 +53,20 @@ public final class BlobIndex {
         }
         // Without a checkpoint, removed entries may have reappeared. New positions make every peer pull them again.
         incarnations.put(incarnations.isEmpty() ? 0 : nextSequence, incarnation);
+        for (Partition partition : partitions.values()) {
+            if (partition.minIncarnation == Checkpoint.NEXT_INCARNATION) {
+                partition.minIncarnation = incarnation;
+            }
+        }
         activationVersion = ++version;
     }
 
     public long getLastIncarnation() {
         Map.Entry<Long, Long> last = incarnations.lowerEntry(sequenceLimit);
-        return last == null || sequenceLimit == 1 ? 0 : last.getValue();
+        long lastIncarnation = last == null || sequenceLimit == 1 ? 0 : last.getValue();
+        return partitions.values().stream()
+                .mapToLong(partition -> partition.minIncarnation)
+                .reduce(lastIncarnation, Math::max);
     }
 
     /** Returns a sequence that is above every listed one, and belongs to the latest incarnation. */
@@ -145,7 +153,7 @@ public final class BlobIndex {
         }
         PartitionLog log = partition.log;
         int cursorIndex = log.findIndexOfSequence(cursor.sequence());
-        int index = getPosition(log, cursorIndex).equals(cursor) ? cursorIndex + 1 : 0;
+        int index = getPosition(partition, cursorIndex).equals(cursor) ? cursorIndex + 1 : 0;
         List<LogPage.Entry> entries = new ArrayList<>();
         for (; index < log.getLength() && entries.size() < maxCount; index++) {
             Copy copy = log.findCopyAt(index);
@@ -153,12 +161,12 @@ public final class BlobIndex {
                 entries.add(new LogPage.Entry(copy.digest(), copy.size()));
             }
         }
-        return new LogPage(entries, getPosition(log, index - 1), index == log.getLength());
+        return new LogPage(entries, getPosition(partition, index - 1), index == log.getLength());
     }
 
     public LogPosition getLogEnd(int partitionId) {
         Partition partition = findPartition(partitionId);
-        return partition == null ? LogPosition.START : getPosition(partition.log, partition.log.getLength() - 1);
+        return partition == null ? LogPosition.START : getPosition(partition, partition.log.getLength() - 1);
     }
 
     /** Returns the first partition whose ID is at least {@code partitionId}. */
@@ -281,13 +289,14 @@ public final class BlobIndex {
         whole.log.free();
     }
 
-    private LogPosition getPosition(PartitionLog log, int index) {
+    private LogPosition getPosition(Partition partition, int index) {
         if (index < 0) {
             return LogPosition.START;
         }
-        long sequence = log.getSequence(index);
+        long sequence = partition.log.getSequence(index);
         Map.Entry<Long, Long> incarnation = incarnations.floorEntry(sequence);
-        return new LogPosition(incarnation == null ? 0 : incarnation.getValue(), sequence);
+        return new LogPosition(
+                Math.max(partition.minIncarnation, incarnation == null ? 0 : incarnation.getValue()), sequence);
     }
 
     private @Nullable PartitionLog findLog(Digest digest) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +21,15 @@ import org.slf4j.LoggerFactory;
 public final class IndexBuilder {
     private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
 
+    /** A smaller index is built on the calling thread alone. */
+    private static final int MIN_PARALLEL_COPY_COUNT = 200_000;
+
     private final PagePool pool = new PagePool();
     private final Checkpoint checkpoint;
     private final BlobIndex index;
     private final Predicate<Copy> isTruncated;
     private final @Nullable EntryArray[] foundByPartition;
+    private long copyCount;
 
     /** {@code isTruncated} tells whether a copy's record lies beyond the end of its file. */
     public IndexBuilder(Checkpoint checkpoint, long hashKey, Predicate<Copy> isTruncated) {
@@ -44,6 +49,7 @@ public final class IndexBuilder {
             foundByPartition[partitionId] = found;
         }
         found.add(copy);
+        copyCount++;
     }
 
     /** Passes each listed copy to {@code listedCopyConsumer}. */
@@ -54,13 +60,13 @@ public final class IndexBuilder {
             if (foundByPartition[partitionId] != null) {
                 states.putIfAbsent(
                         partitionId,
-                        new Checkpoint.Partition(partitionId, 0, 0, new TreeMap<>(), List.of(), List.of()));
+                        new Checkpoint.Partition(partitionId, 0, 0, 0, new TreeMap<>(), List.of(), List.of()));
             }
         }
-        for (Checkpoint.Partition state : states.values()) {
-            EntryArray found = Objects.requireNonNullElse(foundByPartition[state.partition()], new EntryArray(pool));
-            Partition partition = buildPartition(state, found);
-            found.free();
+        List<Checkpoint.Partition> orderedStates = List.copyOf(states.values());
+        Stream<Checkpoint.Partition> stream =
+                copyCount >= MIN_PARALLEL_COPY_COUNT ? orderedStates.parallelStream() : orderedStates.stream();
+        for (Partition partition : stream.map(this::buildPartition).toList()) {
             index.putPartition(partition);
             for (int entryIndex = 0; entryIndex < partition.log.getLength(); entryIndex++) {
                 Copy copy = partition.log.findCopyAt(entryIndex);
@@ -72,7 +78,8 @@ public final class IndexBuilder {
         return index;
     }
 
-    private Partition buildPartition(Checkpoint.Partition state, EntryArray found) {
+    private Partition buildPartition(Checkpoint.Partition state) {
+        EntryArray found = Objects.requireNonNullElse(foundByPartition[state.partition()], new EntryArray(pool));
         int[] order = orderBySequence(found, state);
         PartitionLog log = index.createLog(order.length);
         Partition partition = new Partition(state.partition(), log, state.releasedBelow(), 0);
@@ -88,7 +95,10 @@ public final class IndexBuilder {
                 log.setDamaged(log.getLength() - 1, true);
             }
         }
-        if (!hasLostBlob && log.computeSequenceHash(checkpoint.sequenceLimit()) == state.sequenceHash()) {
+        found.free();
+        boolean isUnchanged = log.computeSequenceHash(checkpoint.sequenceLimit()) == state.sequenceHash();
+        partition.minIncarnation = isUnchanged ? state.minIncarnation() : Checkpoint.NEXT_INCARNATION;
+        if (isUnchanged && !hasLostBlob) {
             partition.cursors.putAll(state.cursors());
         } else if (!state.cursors().isEmpty()) {
             LOG.warn("partition={} lacks blobs that its checkpoint lists; its sync starts again", state.partition());

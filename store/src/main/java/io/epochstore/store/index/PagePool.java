@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The index's memory, in pages of one size, so that growth copies nothing and freed memory does not fragment.
  *
  * <p>The first few slabs are on the heap, which makes a small store cheap. The rest are off-heap, and are freed when
- * the pool becomes unreachable.
+ * the pool becomes unreachable. Threads may share a pool but not a page; recovery builds partitions in parallel.
  */
 final class PagePool {
     static final int PAGE_WORD_BITS = 8;
@@ -23,14 +23,14 @@ final class PagePool {
     private static final int NO_PAGE = -1;
     private static final Cleaner CLEANER = Cleaner.create();
 
-    private MemorySegment[] slabs = new MemorySegment[HEAP_SLAB_COUNT];
+    private volatile MemorySegment[] slabs = new MemorySegment[HEAP_SLAB_COUNT];
     private @Nullable Arena arena;
     private int pageCount;
     /** The head of a list that is linked through the first word of each free page. */
     private int firstFreePage = NO_PAGE;
 
     /** Returns a page of zeros. */
-    int allocatePage() {
+    synchronized int allocatePage() {
         int page = firstFreePage;
         if (page != NO_PAGE) {
             firstFreePage = (int) getWord(page, 0);
@@ -43,7 +43,7 @@ final class PagePool {
         return pageCount++;
     }
 
-    void freePage(int page) {
+    synchronized void freePage(int page) {
         setWord(page, 0, firstFreePage);
         firstFreePage = page;
     }
@@ -57,7 +57,7 @@ final class PagePool {
     }
 
     /** Returns the bytes of all pages, used or free. */
-    long getAllocatedBytes() {
+    synchronized long getAllocatedBytes() {
         return (long) pageCount * PAGE_BYTES;
     }
 

@@ -23,6 +23,9 @@ public final class Partition {
     /** The index version that the last release made. */
     final long releaseVersion;
 
+    /** Raising it gives every entry a new position, so that peers pull the log from its beginning. */
+    long minIncarnation;
+
     Partition(int id, PartitionLog log, long releasedBelow, long releaseVersion) {
         this.id = id;
         this.log = log;
@@ -58,6 +61,7 @@ public final class Partition {
                 id,
                 releasedBelow,
                 log.computeSequenceHash(sequenceLimit),
+                minIncarnation,
                 new TreeMap<>(cursors),
                 List.copyOf(removedSequences),
                 log.listDamagedCopies(MAX_SAVED_DAMAGED_COUNT).stream()

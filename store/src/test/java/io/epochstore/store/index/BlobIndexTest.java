@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,25 @@ final class BlobIndexTest {
         }
 
         assertThat(copies).allMatch(index::isListed);
+    }
+
+    @Test
+    void rebuildsLargeIndexFromUnorderedCopies() {
+        index.activate(1, 6, 1);
+        List<Copy> copies = new ArrayList<>();
+        for (int sequence = 1; sequence <= 300_000; sequence++) {
+            copies.add(new Copy(createDigest(), sequence, 10, 1, sequence));
+            index.addCopy(copies.getLast());
+        }
+        IndexBuilder builder = new IndexBuilder(index.createCheckpoint(0), 7, _ -> false);
+        Collections.shuffle(copies, random);
+
+        copies.forEach(builder::addCopy);
+        BlobIndex rebuilt = builder.build(_ -> {});
+
+        assertThat(copies).allMatch(rebuilt::isListed);
+        assertThat(rebuilt.readLog(5, LogPosition.START, 10_000))
+                .isEqualTo(index.readLog(5, LogPosition.START, 10_000));
     }
 
     @Test
