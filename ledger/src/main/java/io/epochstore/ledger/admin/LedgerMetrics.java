@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -90,7 +91,7 @@ final class LedgerMetrics {
         addSeries(
                 "cluster.epoch",
                 "The epoch; absent until this member has caught up.",
-                sample -> Stream.ofNullable(sample.cluster().epoch())
+                sample -> Optional.ofNullable(sample.cluster().epoch()).stream()
                         .map(epoch -> MultiGauge.Row.of(Tags.empty(), epoch)));
         addGauge(
                 "cluster.unsettled.partitions",
