@@ -1,0 +1,95 @@
+package io.epochstore.acceptance.gateway;
+
+import static io.epochstore.acceptance.gateway.GatewayClient.assertError;
+import static io.epochstore.acceptance.gateway.GatewayClient.createContent;
+import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.core.Digest;
+import io.epochstore.launcher.ClusterOptions;
+import io.epochstore.launcher.LocalCluster;
+import io.epochstore.launcher.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The HTTP data API while parts of the cluster are gone or full. */
+class GatewayFaultTest {
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final GatewayClient gateway = new GatewayClient(fixture, "node-1");
+
+    @Test
+    void servesItsOwnBlobsAfterRestartWithoutAnyOtherProcess() {
+        LocalCluster cluster = fixture.startCluster(createOptions());
+        List<byte[]> contents = List.of(createContent(100), createContent(500_000), createContent(3_000_000));
+        for (byte[] content : contents) {
+            Digest digest = gateway.putBlob(content);
+            Polling.waitUntil(
+                    "node-1 holds " + digest,
+                    ClusterFixture.TIMEOUT,
+                    () -> fixture.getAdminClient().locateBlob(digest).holders().contains("node-1"));
+        }
+
+        cluster.killAll();
+        cluster.startProcesses(List.of("node-1"));
+        Polling.waitUntil("node-1 listens", ClusterFixture.TIMEOUT, this::isListening);
+
+        for (byte[] content : contents) {
+            assertThat(gateway.getBlob(Digest.compute(content)).body()).isEqualTo(content);
+        }
+        HttpResponse<byte[]> node = gateway.getPath("/v1/node");
+        assertThat(parseJson(node).get("epoch").isNull()).isTrue();
+        assertThat(node.headers().firstValue("Epochstore-Epoch")).isEmpty();
+        assertError(gateway.getPath("/readyz"), 503, "UNAVAILABLE");
+        byte[] newContent = createContent(100);
+        assertError(gateway.getBlob(Digest.compute(newContent)), 503, "UNAVAILABLE", "NO_QUORUM");
+        assertError(gateway.sendRequest(gateway.createPut(newContent)), 503, "UNAVAILABLE", "NO_QUORUM");
+    }
+
+    @Test
+    void refusesWritesWhenFullAndStillReads() {
+        fixture.startCluster(createOptions().setNodeCapacityBytes(16 << 20));
+        byte[] content = createContent(1_000_000);
+        Digest digest = gateway.putBlob(content);
+
+        assertError(gateway.sendRequest(gateway.createPut(createContent(20_000_000))), 507, "NO_SPACE");
+
+        assertThat(gateway.getBlob(digest).body()).isEqualTo(content);
+    }
+
+    @Test
+    void finishesDownloadDuringGracefulShutdown() throws Exception {
+        LocalCluster cluster = fixture.startCluster(createOptions());
+        byte[] content = createContent(30_000_000);
+        HttpRequest request =
+                gateway.createRequest("/cas/" + gateway.putBlob(content)).build();
+
+        try (InputStream body = fixture.getHttpClient()
+                .send(request, BodyHandlers.ofInputStream())
+                .body()) {
+            cluster.findProcess("node-1").orElseThrow().destroy();
+            Polling.waitUntil("node-1 stops listening", ClusterFixture.TIMEOUT, () -> !isListening());
+            assertThat(body.readAllBytes()).isEqualTo(content);
+        }
+    }
+
+    private static ClusterOptions createOptions() {
+        return ClusterFixture.createOptions().setNodeCount(3).setRackCount(3);
+    }
+
+    private boolean isListening() {
+        try {
+            return gateway.sendRawRequest("GET /healthz HTTP/1.1", new byte[0]).startsWith("HTTP/1.1 200");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.epochstore.acceptance.gateway;
+
+import static io.epochstore.acceptance.gateway.GatewayClient.assertError;
+import static io.epochstore.acceptance.gateway.GatewayClient.createContent;
+import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.CommandResult;
+import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.core.Digest;
+import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.Operation;
+import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.launcher.admin.OperationType;
+import io.epochstore.net.security.Role;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** The unmodified {@code git-lfs} client, and the tokens of the data API, on a cluster with TLS. */
+class GitLfsTest {
+    @RegisterExtension
+    static final ClusterFixture FIXTURE = new ClusterFixture();
+
+    private static final String BATCH_PATH = "/lfs/objects/batch";
+
+    private final GatewayClient gateway = new GatewayClient(FIXTURE, "node-1");
+
+    @BeforeAll
+    static void startCluster() {
+        FIXTURE.startCluster(ClusterFixture.createOptions().setTlsEnabled(true));
+    }
+
+    @Test
+    void pushesAndClonesWhileNodeDrains() throws IOException {
+        Path root = FIXTURE.getScratchDirectory();
+        Path source = root.resolve("source");
+        runGit(root, Role.WRITE, "lfs", "install", "--skip-repo").assertSuccess();
+        runGit(root, Role.WRITE, "init", "--bare", "--initial-branch=main", "remote.git")
+                .assertSuccess();
+        runGit(root, Role.WRITE, "init", "--initial-branch=main", "source").assertSuccess();
+        runGit(source, Role.WRITE, "lfs", "track", "*.exr").assertSuccess();
+        runGit(
+                        source,
+                        Role.WRITE,
+                        "config",
+                        "--file=.lfsconfig",
+                        "lfs.url",
+                        gateway.getUrl().resolve("/lfs"))
+                .assertSuccess();
+        runGit(source, Role.WRITE, "remote", "add", "origin", root.resolve("remote.git"))
+                .assertSuccess();
+        commitAssets(source, "shot-1");
+        assertThat(runGit(source, Role.READ, "push", "origin", "main").exitCode())
+                .isNotZero();
+        runGit(source, Role.WRITE, "push", "origin", "main").assertSuccess();
+        commitAssets(source, "shot-2");
+
+        // The low rate keeps the drain running until it is lifted.
+        AdminClient admin = FIXTURE.getAdminClient();
+        admin.updateSettings(Map.of("repair_node_rate", "1KiB"));
+        Operation drain = admin.submitOperation(OperationRequest.of(OperationType.DRAIN, List.of("node-4")));
+        runGit(source, Role.WRITE, "push", "origin", "main").assertSuccess();
+        assertCloneMatches(source, root.resolve("clone-during-drain"));
+        assertThat(admin.getOperation(drain.id()).isFinished()).isFalse();
+
+        admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
+        assertThat(admin.waitForOperation(drain.id(), ClusterFixture.TIMEOUT, _ -> {})
+                        .state())
+                .isEqualTo(Operation.State.DONE);
+        FIXTURE.getCluster().killProcess("node-4");
+        assertCloneMatches(source, root.resolve("clone-after-drain"));
+    }
+
+    @Test
+    void plansEachObjectOfBatch() {
+        String savedOid = gateway.putBlob(createContent(100)).toString();
+        String absentOid = Digest.compute(createContent(100)).toString();
+        List<Map<String, Object>> objects = List.of(
+                Map.of("oid", savedOid, "size", 100),
+                Map.of("oid", absentOid, "size", 100),
+                Map.of("oid", "abc", "size", 1),
+                Map.of("oid", savedOid, "size", 99));
+
+        JsonNode upload = parseJson(gateway.postJson(BATCH_PATH, Map.of("operation", "upload", "objects", objects)));
+        assertThat(upload.at("/objects/0").propertyNames()).doesNotContain("actions", "error");
+        assertThat(upload.at("/objects/1/actions/upload/href").asString())
+                .isEqualTo(gateway.getUrl() + "cas/" + absentOid);
+        assertThat(upload.at("/objects/2/error/code").asInt()).isEqualTo(422);
+
+        JsonNode download =
+                parseJson(gateway.postJson(BATCH_PATH, Map.of("operation", "download", "objects", objects)));
+        assertThat(download.at("/objects/0/actions/download/href").asString()).endsWith("/cas/" + savedOid);
+        assertThat(download.at("/objects/1/error/code").asInt()).isEqualTo(404);
+        assertThat(download.at("/objects/3/error/code").asInt()).isEqualTo(422);
+
+        assertError(
+                gateway.postJson(BATCH_PATH, Map.of("operation", "delete", "objects", objects)),
+                422,
+                "INVALID_REQUEST");
+        assertError(
+                gateway.postJson(BATCH_PATH, Map.of("operation", "upload", "objects", objects, "hash_algo", "md5")),
+                409,
+                "INVALID_REQUEST");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET, /cas/0, ADMIN_READ",
+        "PUT, /cas/0, READ",
+        "POST, /cas, READ",
+        "POST, /v1/find-missing, ADMIN_READ",
+        "POST, /lfs/objects/batch, ADMIN_READ",
+        "GET, /v1/node, ADMIN_READ",
+        "GET, /metrics, WRITE"
+    })
+    void refusesWrongTokenAndRole(String method, String path, Role insufficientRole) {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(gateway.getUrl().resolve(path)).method(method, BodyPublishers.noBody());
+
+        assertError(gateway.sendRequest(request), 401, "UNAUTHORIZED");
+        assertError(
+                gateway.sendRequest(request.setHeader("Authorization", "Bearer " + "0".repeat(64))),
+                401,
+                "UNAUTHORIZED");
+        assertError(
+                gateway.sendRequest(request.setHeader("Authorization", "Bearer " + readToken(insufficientRole))),
+                403,
+                "FORBIDDEN");
+    }
+
+    private static void commitAssets(Path repository, String prefix) throws IOException {
+        for (int index = 0; index < 60; index++) {
+            Files.write(
+                    repository.resolve("%s-%d.exr".formatted(prefix, index)),
+                    createContent(index < 3 ? 12_000_000 : 5000 * index));
+        }
+        runGit(repository, Role.WRITE, "add", ".").assertSuccess();
+        runGit(
+                        repository,
+                        Role.WRITE,
+                        "-c",
+                        "user.name=Test",
+                        "-c",
+                        "user.email=test@example.com",
+                        "commit",
+                        "--message",
+                        prefix)
+                .assertSuccess();
+    }
+
+    private static void assertCloneMatches(Path source, Path clone) throws IOException {
+        runGit(clone.getParent(), Role.READ, "clone", "remote.git", clone).assertSuccess();
+        try (Stream<Path> files = Files.list(source)) {
+            assertThat(files.filter(Files::isRegularFile))
+                    .hasSizeGreaterThan(120)
+                    .allSatisfy(file ->
+                            assertThat(clone.resolve(file.getFileName())).hasSameBinaryContentAs(file));
+        }
+    }
+
+    /** Runs Git without the user's configuration. Its credential helper supplies the token of {@code role}. */
+    private static CommandResult runGit(Path directory, Role role, Object... arguments) {
+        ProcessBuilder builder = Commands.createProgram(
+                "git", "-c", "credential.helper=!f() { echo username=lfs; echo password=$LFS_TOKEN; }; f");
+        Arrays.stream(arguments).map(String::valueOf).forEach(builder.command()::add);
+        Map<String, String> environment = builder.environment();
+        environment.keySet().removeIf(name -> name.startsWith("GIT_") || name.equals("XDG_CONFIG_HOME"));
+        environment.putAll(Map.of(
+                "HOME", FIXTURE.getScratchDirectory().toString(),
+                "GIT_CONFIG_NOSYSTEM", "1",
+                "GIT_TERMINAL_PROMPT", "0",
+                "GIT_SSL_CAINFO", FIXTURE.getCluster().getManifest().caFile(),
+                "LFS_TOKEN", readToken(role)));
+        return Commands.runProcess(builder.directory(directory.toFile()));
+    }
+
+    private static String readToken(Role role) {
+        return FIXTURE.getCluster().getCredentials().readToken(role);
+    }
+}
