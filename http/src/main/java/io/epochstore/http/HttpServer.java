@@ -26,7 +26,7 @@ public final class HttpServer implements AutoCloseable {
     /** A loop, and the routes that serve the connections on it. */
     public record Worker(EventLoop loop, Router router) {}
 
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
     private final @Nullable SslContext sslContext;
     private final HttpLimits limits;
