@@ -25,7 +25,7 @@ final class RandomRun {
         CORRUPTION
     }
 
-    private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
+    private static final List<Integer> FAULT_PHASE_SECONDS = List.of(6, 8, 12, 24);
     private static final List<Mode> WEIGHTED_MODES = List.of(
             Mode.SINGLE_CRASH,
             Mode.CORRUPTION,
@@ -61,6 +61,7 @@ final class RandomRun {
     }
 
     private void runPhases() {
+ Duration faultPhase = Duration.ofSeconds(environment.pickElement(FAULT_PHASE_SECONDS));
         workload.start();
         workload.startBurst(12, 200);
         repeatRandomly(environment.pickElement(List.of(1500, 4000, 8000)), this::injectFault);
@@ -70,10 +71,10 @@ final class RandomRun {
         }
         if (mode == Mode.DISK_LOSS || mode == Mode.CORRUPTION) {
             for (int remaining = environment.random.nextInt(1, 5); remaining > 0; remaining--) {
-                environment.scheduler.schedule(environment.random.nextLong(FAULT_PHASE.toNanos()), this::destroyCopies);
+                environment.scheduler.schedule(environment.random.nextLong(faultPhase.toNanos()), this::destroyCopies);
             }
         }
-        environment.scheduler.runFor(FAULT_PHASE);
+        environment.scheduler.runFor(faultPhase);
         isFaultPhase = false;
         workload.stop();
         injector.endAllFaults();

@@ -134,6 +134,29 @@ class SituationTest {
     }
 
     @Test
+    void substituteReleasesBlobWhoseFsyncOutlastsItsSet() {
+        submitOperation(OperationType.MAINTENANCE);
+        waitForState(NodeState.MAINTENANCE);
+        runFor(Duration.ofSeconds(3));
+        ClusterMap map = cluster.getMap();
+        Digest digest = Stream.generate(() -> environment.createBlob(16))
+                .filter(candidate -> !map.getAssignment(map.getPartition(candidate)).deferredNodeIds().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        int partition = map.getPartition(digest);
+        StorageMachine substitute = cluster.getMachine(map.getAssignment(partition).deferredNodeIds().getFirst());
+
+        substitute.setDiskLatency(4500, 4500);
+        waitForResult((Consumer<PutResult> callback) -> client.putBlob(digest, callback));
+        runFor(Duration.ofMillis(10));
+        substitute.resetDiskLatency();
+        submitOperation(OperationType.RESUME);
+
+        simulation.waitUntil("the fsync ends", TIMEOUT, () -> substitute.holdsCopy(digest));
+        simulation.waitUntil("the substitute releases", TIMEOUT, () -> !substitute.holdsCopy(digest));
+    }
+
+    @Test
     void clientServesEveryRequestWhileOneReplicaDropsItsTraffic() {
         Runnable heal = environment.addFilter(
                 (source, target, _) -> source.equals(client.getEndpoint()) && target.equals(victim.getEndpoint()));

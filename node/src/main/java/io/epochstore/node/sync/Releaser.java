@@ -54,10 +54,16 @@ public final class Releaser {
         context.loop().scheduleRepeating(INTERVAL_NANOS, () -> {
             if (needsScan && queuedPartitions.isEmpty() && context.view().hasPlacement()) {
                 needsScan = false;
-                context.store().listPartitionUsage().forEach(usage -> queuedPartitions.add(usage.partition()));
+                // The store does not list a partition whose only blobs are still pending.
+                context.store().awaitWrites(result -> scanPartitions());
             }
             startChecks();
         });
+    }
+
+    private void scanPartitions() {
+        context.store().listPartitionUsage().forEach(usage -> queuedPartitions.add(usage.partition()));
+        startChecks();
     }
 
     public void handleConfirm(ConfirmHeld request, Consumer<Response> responder) {

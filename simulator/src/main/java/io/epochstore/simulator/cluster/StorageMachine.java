@@ -1,5 +1,6 @@
 package io.epochstore.simulator.cluster;
 
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeConfig;
@@ -309,5 +310,9 @@ public final class StorageMachine {
                 () -> "%s ended: %s".formatted(this, message));
         environment.countPath("node.refused_after_retirement");
         stop(StopKind.KILL);
+        if (Objects.requireNonNull(cluster.getMap().findNode(getName())).state() != NodeState.RETIRED) {
+            // The name has joined again, and got its retired directory back. The refusal tells the operator to erase it.
+            wipeDisk();
+        }
     }
 }
