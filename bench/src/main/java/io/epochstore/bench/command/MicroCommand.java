@@ -25,6 +25,7 @@ import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,7 @@ public final class MicroCommand extends SupervisedCommand {
             paramLabel = "MODE",
             showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
             description =
-                    "put, get, mix (1 PUT : 8 GETs), exists, stream, drain or repair. They run in this order on one cluster.")
+                    "put, get, mix (1 PUT : 8 GETs), exists, stream, drain or repair. They share one cluster, and stream runs last.")
     private List<String> modeNames = new ArrayList<>();
 
     @Option(names = "--size", description = "The size of each blob.")
@@ -109,7 +110,11 @@ public final class MicroCommand extends SupervisedCommand {
 
     @Override
     protected int runCommand(Supervisor supervisor) throws IOException, InterruptedException {
-        List<MicroMode> modes = modeNames.stream().map(MicroCommand::parseMode).toList();
+        // Streams go last, because the minimum of a drain or repair does not include their blobs.
+        List<MicroMode> modes = modeNames.stream()
+                .map(MicroCommand::parseMode)
+                .sorted(Comparator.comparing(mode -> mode == MicroMode.STREAM))
+                .toList();
         Workload workload = createWorkload();
         Protocol protocol = load.getProtocol();
         ClusterOptions options = servers.createClusterOptions(workload.cluster());

@@ -12,6 +12,12 @@ public abstract class SupervisedCommand implements Callable<Integer> {
     @Spec
     private CommandLine.Model.@Nullable CommandSpec spec;
 
+    @CommandLine.Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    private boolean isHelpRequested;
+
     /** Does the command's work, and returns its exit code. */
     protected abstract int runCommand(Supervisor supervisor) throws IOException, InterruptedException;
 

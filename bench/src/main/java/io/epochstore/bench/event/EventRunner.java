@@ -81,7 +81,7 @@ public final class EventRunner implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.forEach(Thread::interrupt);
+        threads.reversed().forEach(Thread::interrupt); // The end of an event must not start those that wait for it.
         try {
             for (Thread thread : threads) {
                 thread.join(STOP_TIMEOUT);
@@ -94,14 +94,15 @@ public final class EventRunner implements AutoCloseable {
     private void runEvent(EventProgress progress) {
         try {
             clock.sleepUntil(RunClock.toNanos(progress.event.atSeconds()));
-            waitForEarlierEvents(progress.event);
+            if (!progress.event.action().isFault() || !injector.hasFixedSchedule()) {
+                waitForEarlierEvents(progress.event);
+            }
             progress.startNanos = clock.readNanos();
             progress.outcome = "selecting processes";
             selectProcesses(progress);
             progress.outcome = "in progress";
             if (progress.event.action().isFault()) {
-                injectFault(progress.event, progress.names);
-                progress.outcome = "done";
+                progress.outcome = injectFault(progress.event, progress.names);
             } else if (operator != null) {
                 progress.outcome = sendRequest(operator, progress);
             }
@@ -128,7 +129,7 @@ public final class EventRunner implements AutoCloseable {
 
     private void selectProcesses(EventProgress progress) {
         Event event = progress.event;
-        if (event.selector() == Selector.LABEL) {
+        if (event.selector() == Selector.LABEL && !injector.hasFixedSchedule()) {
             progress.names =
                     NodeSelection.selectByLabel(event, workload.events(), earlier -> events.get(earlier.index()).names);
             if (progress.names.isEmpty() && event.ledgerCount() == 0) {
@@ -151,12 +152,15 @@ public final class EventRunner implements AutoCloseable {
         return names;
     }
 
-    private void injectFault(Event event, List<String> names) throws InterruptedException {
+    /** Returns the outcome. */
+    private String injectFault(Event event, List<String> names) throws InterruptedException {
         switch (event.action()) {
             case PAUSE -> holdFault(event, names, Set.of(), () -> injector.pauseProcesses(names));
             case PARTITION -> {
                 FaultInjector.Cut cut = injector.selectCut(event, names);
                 holdFault(event, cut.processNames(), cut.instanceIndexes(), () -> injector.partitionNetwork(cut));
+                return "cut off %s with %d client instances"
+                        .formatted(cut.processNames(), cut.instanceIndexes().size());
             }
             default -> {
                 // One fault for each process, since a later event may restart only some of them.
@@ -172,6 +176,7 @@ public final class EventRunner implements AutoCloseable {
                 }
             }
         }
+        return "done";
     }
 
     private void holdFault(Event event, List<String> names, Set<Integer> instanceIndexes, Supplier<Runnable> injection)

@@ -35,6 +35,11 @@ public final class ExternalFaults implements FaultInjector {
     }
 
     @Override
+    public boolean hasFixedSchedule() {
+        return true;
+    }
+
+    @Override
     public List<String> selectProcesses(Event event, Set<String> busyNames) {
         return schedule.getSelection(event);
     }

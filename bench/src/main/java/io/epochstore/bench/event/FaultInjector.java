@@ -6,7 +6,10 @@ import java.util.Set;
 
 /** Chooses processes, and applies faults to them. Each method blocks until its effect is in place. */
 public interface FaultInjector {
-    /** Returns the processes of an event whose selector is not a label, leaving out {@code busyNames}. */
+    /** Whether all selections, those by label too, are fixed beforehand, and faults happen on time without waiting for any event. */
+    boolean hasFixedSchedule();
+
+    /** Returns the processes of an event, leaving out {@code busyNames}. Only a fixed schedule resolves labels. */
     List<String> selectProcesses(Event event, Set<String> busyNames);
 
     /** Returns every name under which a ledger member may be selected. */

@@ -41,6 +41,11 @@ public final class LocalFaults implements FaultInjector {
     }
 
     @Override
+    public boolean hasFixedSchedule() {
+        return false;
+    }
+
+    @Override
     public List<String> selectProcesses(Event event, Set<String> busyNames) {
         if (event.selector() == Selector.LEDGER_LEADER) {
             return NodeSelection.addLedgerMembers(

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.epochstore.bench.Fixtures;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.MapTimeline;
+import io.epochstore.bench.workload.Event;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -71,16 +72,16 @@ class EventRunnerTest {
         operationState = "running";
         EventRunner runner = startEvents("""
                 {'at_s': 0, 'action': 'drain', 'label': 'a'}, {'at_s': 0, 'action': 'kill', 'select': 'a'},
-                {'at_s': 0, 'action': 'retire', 'select': 'a'}""");
+                {'at_s': 0, 'action': 'retire', 'select': 'a'}, {'at_s': 0, 'action': 'wipe', 'select': 'a'}""");
 
         Polling.waitUntil(
                 "the kill",
                 Duration.ofMinutes(1),
                 () -> runner.listResults().get(1).expected());
 
-        assertThat(runner.listResults().get(2).startS()).isNull();
+        assertThat(runner.listResults().subList(2, 4)).allMatch(result -> result.startS() == null);
         runner.finishEvents(0);
-        assertThat(runner.listResults()).extracting(EventResult::expected).containsExactly(false, true, false);
+        assertThat(runner.listResults()).extracting(EventResult::expected).containsExactly(false, true, false, false);
         assertThat(submissionCount).hasValue(1);
     }
 
@@ -113,12 +114,52 @@ class EventRunnerTest {
 
     private EventRunner startEvents(String events) {
         Workload workload = Fixtures.createWorkload(events);
-        FaultInjector injector = new ExternalFaults(
-                new FaultSchedule(workload, map, Fixtures.LEDGER_NAMES, 1), maps, clock, 0, Set.of());
+        FaultInjector injector = new InertInjector();
         Operator operator = new Operator(createAdminClient(), _ -> createAdminClient());
         EventRunner runner = new EventRunner(workload, clock, maps, faults, injector, operator);
         runner.startEvents();
         return runner;
+    }
+
+    private static final class InertInjector implements FaultInjector {
+        @Override
+        public boolean hasFixedSchedule() {
+            return false;
+        }
+
+        @Override
+        public List<String> selectProcesses(Event event, Set<String> busyNames) {
+            return List.of("node-0");
+        }
+
+        @Override
+        public List<String> listLedgerNames() {
+            return Fixtures.LEDGER_NAMES;
+        }
+
+        @Override
+        public Cut selectCut(Event event, List<String> names) {
+            return new Cut(names, Set.of());
+        }
+
+        @Override
+        public void killProcess(String name) {}
+
+        @Override
+        public void wipeProcess(String name) {}
+
+        @Override
+        public void startProcesses(List<String> names) {}
+
+        @Override
+        public Runnable pauseProcesses(List<String> names) {
+            return () -> {};
+        }
+
+        @Override
+        public Runnable partitionNetwork(Cut cut) {
+            return () -> {};
+        }
     }
 
     private AdminClient createAdminClient() {
