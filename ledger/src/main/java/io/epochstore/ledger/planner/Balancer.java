@@ -26,6 +26,11 @@ final class Balancer {
     /** A node receives only while this fraction of its usable space stays free, twice that at which it is nearly full. */
     private static final double RESERVE_FRACTION = 0.1;
 
+    /** Selects the pairs of nodes between which a slot may move. */
+    private interface PairFilter {
+        boolean permitsMove(int donorId, int receiverId);
+    }
+
     private final Layout layout;
     private final NodeSelector selector;
     private final PlanBuilder plan;
@@ -44,11 +49,25 @@ final class Balancer {
         int partitionCount = layout.getState().map().assignments().size();
         boolean isSpreading = false;
         for (int partition = 0; partition < partitionCount; partition++) {
-            isSpreading |= isMovable(partition) && spreadPartition(partition);
+            isSpreading |= spreadPartition(partition);
         }
-        if (!isSpreading && !Arrays.stream(nodeIds).allMatch(layout::isBalanced)) {
-            balanceLoads(partitionCount);
+        if (isSpreading || Arrays.stream(nodeIds).allMatch(layout::isBalanced)) {
+            return;
         }
+        balanceLoads(partitionCount, this::movesTowardBothTargets);
+        // Racks can rule out every such move. With nothing in progress, the tolerance of other nodes is used instead.
+        if (plan.isEmpty() && IntStream.range(0, partitionCount).allMatch(this::isMovable)) {
+            balanceLoads(partitionCount, this::staysWithinTolerances);
+        }
+    }
+
+    private boolean movesTowardBothTargets(int donorId, int receiverId) {
+        return layout.getSurplus(donorId) > 0 && layout.getSurplus(receiverId) < 0;
+    }
+
+    private boolean staysWithinTolerances(int donorId, int receiverId) {
+        return layout.getSurplus(donorId) - 1 >= -layout.getTolerance(donorId)
+                && layout.getSurplus(receiverId) + 1 <= layout.getTolerance(receiverId);
     }
 
     private boolean isMovable(int partition) {
@@ -66,11 +85,14 @@ final class Balancer {
 
     /** Moves the copy that lowers the penalty most, and among equals the one on the more loaded node. */
     private boolean spreadPartition(int partition) {
-        List<Integer> homeIds =
-                layout.getState().partitionRecords().get(partition).homeIds();
-        if (!layout.getTopology().canSpreadWider(homeIds.get(0), homeIds.get(1), homeIds.get(2))) {
+        boolean canSpreadWider = layout.getTopology()
+                .canSpreadWider(
+                        layout.getHomeId(partition, 0), layout.getHomeId(partition, 1), layout.getHomeId(partition, 2));
+        if (!canSpreadWider || !isMovable(partition)) {
             return false;
         }
+        List<Integer> homeIds =
+                layout.getState().partitionRecords().get(partition).homeIds();
         int slot = IntStream.range(0, ReplicaSet.SIZE)
                 .boxed()
                 .max(Comparator.<Integer>comparingInt(
@@ -86,7 +108,7 @@ final class Balancer {
     }
 
     /** Receivers take one slot each in turn, so that the first does not use up the donors that suit the others. */
-    private void balanceLoads(int partitionCount) {
+    private void balanceLoads(int partitionCount, PairFilter filter) {
         Map<Integer, List<Integer>> partitionsByDonor = new HashMap<>();
         for (int partition = 0; partition < partitionCount; partition++) {
             for (int slot = 0; slot < ReplicaSet.SIZE && isMovable(partition); slot++) {
@@ -100,7 +122,7 @@ final class Balancer {
         Arrays.stream(nodeIds).filter(this::acceptsPartitions).forEach(id -> receivers.add(new Receiver(id)));
         while (!receivers.isEmpty() && !plan.isFull()) {
             Receiver receiver = receivers.remove();
-            int donorId = selectDonor(receiver);
+            int donorId = selectDonor(receiver, filter);
             if (donorId != NO_NODE) {
                 if (!takeSlot(receiver.nodeId, donorId, partitionsByDonor.getOrDefault(donorId, List.of()))) {
                     receiver.unsuitableDonorIds.set(donorId);
@@ -111,15 +133,11 @@ final class Balancer {
     }
 
     /** Returns the most overloaded node whose slot would bring it or the receiver closer to the tolerance. */
-    private int selectDonor(Receiver receiver) {
-        double receiverSurplus = layout.getSurplus(receiver.nodeId);
-        if (receiverSurplus >= 0) {
-            return NO_NODE;
-        }
+    private int selectDonor(Receiver receiver, PairFilter filter) {
         boolean isReceiverBalanced = layout.isBalanced(receiver.nodeId);
         int bestId = NO_NODE;
         for (int nodeId : nodeIds) {
-            if (layout.getSurplus(nodeId) > 0
+            if (filter.permitsMove(nodeId, receiver.nodeId)
                     && !(isReceiverBalanced && layout.isBalanced(nodeId))
                     && !receiver.unsuitableDonorIds.get(nodeId)
                     && (bestId == NO_NODE || getRelativeSurplus(nodeId) > getRelativeSurplus(bestId))) {
@@ -131,14 +149,13 @@ final class Balancer {
 
     /** Returns whether one of the donor's partitions suits the receiver. */
     private boolean takeSlot(int receiverId, int donorId, List<Integer> partitions) {
-        NodeStatistics statistics = layout.getObservation().getNode(receiverId).getStatistics();
-        double reserveBytes = RESERVE_FRACTION * ((double) statistics.usedBytes() + statistics.freeBytes());
+        double spareBytes = getSpareBytes(receiverId);
         int offset = partitions.isEmpty() ? 0 : random.nextInt(partitions.size());
         for (int index = 0; index < partitions.size(); index++) {
             int partition = partitions.get((offset + index) % partitions.size());
             if (plan.isDecided(partition)
                     || layout.isUsed(partition, receiverId)
-                    || layout.getFreeBytes(receiverId) - layout.getPartitionBytes(partition) <= reserveBytes) {
+                    || layout.getPartitionBytes(partition) >= spareBytes) {
                 continue;
             }
             int slot = layout.getState()
@@ -165,7 +182,13 @@ final class Balancer {
     }
 
     private boolean acceptsPartitions(int nodeId) {
-        return !layout.getState().getNodeRecord(nodeId).isFillCancelled();
+        return !layout.getState().getNodeRecord(nodeId).isFillCancelled() && getSpareBytes(nodeId) > 0;
+    }
+
+    private double getSpareBytes(int nodeId) {
+        NodeStatistics statistics = layout.getObservation().getNode(nodeId).getStatistics();
+        return layout.getFreeBytes(nodeId)
+                - RESERVE_FRACTION * ((double) statistics.usedBytes() + statistics.freeBytes());
     }
 
     /** A node that may be below its target, and the donors that have no partition for it. */

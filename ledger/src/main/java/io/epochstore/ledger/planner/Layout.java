@@ -26,8 +26,9 @@ public final class Layout {
     private final Topology topology;
     private final long maxIncomingCount;
 
-    /** Three for each partition. */
+    // Three for each partition.
     private final int[] homeIds;
+    private final int[] memberIds;
 
     // Indexed by node ID.
     private final int[] homeCounts;
@@ -47,6 +48,7 @@ public final class Layout {
         long waveBytes = map.settings().getValue(Setting.WAVE_SIZE);
         maxIncomingCount = Math.max(MIN_WAVE_PARTITIONS, waveBytes / Math.max(1, observation.getMeanPartitionBytes()));
         homeIds = new int[map.getPartitionCount() * ReplicaSet.SIZE];
+        memberIds = new int[homeIds.length];
         int size = state.lastNodeId() + 1;
         homeCounts = new int[size];
         substituteCounts = new int[size];
@@ -71,6 +73,7 @@ public final class Layout {
             int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
             int memberId = assignment.current().getNodeId(slot);
             setHome(partition, slot, homeId);
+            memberIds[partition * ReplicaSet.SIZE + slot] = memberId;
             if (memberId != homeId) {
                 addSubstitute(memberId);
             }
@@ -99,7 +102,11 @@ public final class Layout {
     }
 
     public boolean isBalanced(int nodeId) {
-        return Math.abs(getSurplus(nodeId)) <= Math.max(1, BALANCE_TOLERANCE * getTargetLoad(nodeId));
+        return Math.abs(getSurplus(nodeId)) <= getTolerance(nodeId);
+    }
+
+    double getTolerance(int nodeId) {
+        return Math.max(1, BALANCE_TOLERANCE * getTargetLoad(nodeId));
     }
 
     /** Returns the slot's origin if it is back in service and fits next to the other homes, else {@code NO_NODE}. */
@@ -174,7 +181,7 @@ public final class Layout {
     }
 
     int getMemberId(int partition, int slot) {
-        return getAssignment(partition).current().getNodeId(slot);
+        return memberIds[partition * ReplicaSet.SIZE + slot];
     }
 
     void setHome(int partition, int slot, int nodeId) {

@@ -30,6 +30,10 @@ final class PlanBuilder {
         return decidedPartitions.get(partition);
     }
 
+    boolean isEmpty() {
+        return decidedPartitions.isEmpty();
+    }
+
     boolean isFull() {
         return moves.size() >= MAX_MOVES;
     }

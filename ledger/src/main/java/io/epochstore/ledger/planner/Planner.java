@@ -51,11 +51,7 @@ public final class Planner {
         for (int partition = 0; partition < partitionCount; partition++) {
             substitution.planPartition(partition);
         }
-        Relocation relocation = new Relocation(layout, selector, plan);
-        boolean hasRelocations = false;
-        for (int partition = 0; partition < partitionCount; partition++) {
-            hasRelocations |= relocation.planPartition(partition);
-        }
+        boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.
         if (!hasRelocations && !MassFailure.isPresent(state.map())) {
             new Balancer(layout, selector, plan, random).planMoves();

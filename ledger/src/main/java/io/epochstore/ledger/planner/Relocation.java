@@ -5,12 +5,24 @@ import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Finds new homes for the slots of draining and lost nodes, and gives slots back to the nodes that have returned. */
 final class Relocation {
+    /**
+     * One greedy pass leaves an imbalance that costs extra copies to correct, because its last slots may not suit the
+     * least loaded nodes. Trial passes correct it before any data moves (journal/planner.md).
+     */
+    private static final int TRIAL_PASSES = 3;
+
+    /** A slot whose home is leaving. */
+    private record Vacancy(int partition, int slot, int oldHomeId) {}
+
     private final Layout layout;
     private final NodeSelector selector;
     private final PlanBuilder plan;
+    private boolean hasRelocations;
 
     Relocation(Layout layout, NodeSelector selector, PlanBuilder plan) {
         this.layout = layout;
@@ -19,79 +31,97 @@ final class Relocation {
     }
 
     /** Returns whether a slot changes its home, in this plan or a later one. */
-    boolean planPartition(int partition) {
-        boolean isRelocated = false;
-        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
-            isRelocated |= planSlot(partition, slot);
+    boolean planMoves() {
+        List<Vacancy> vacancies = new ArrayList<>();
+        for (int partition = 0;
+                partition < layout.getState().map().assignments().size();
+                partition++) {
+            for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+                restoreOrigin(partition, slot);
+                int homeId = layout.getHomeId(partition, slot);
+                if (!layout.canBeHome(homeId)) {
+                    vacancies.add(new Vacancy(partition, slot, homeId));
+                } else if (!plan.isDecided(partition)) {
+                    replaceUnsuitableMember(partition, slot);
+                }
+            }
         }
-        return isRelocated;
+        for (int pass = 0; pass < TRIAL_PASSES; pass++) {
+            vacancies.forEach(this::assignSuccessor);
+        }
+        vacancies.forEach(this::evacuateSlot);
+        return hasRelocations;
     }
 
-    private boolean planSlot(int partition, int slot) {
-        int homeId = layout.getHomeId(partition, slot);
-        int memberId = layout.getMemberId(partition, slot);
+    private void restoreOrigin(int partition, int slot) {
         int originId = layout.findRestorableOrigin(partition, slot);
-        if (originId != NO_NODE && layout.isAvailable(originId)) {
+        if (originId == NO_NODE) {
+            return;
+        }
+        hasRelocations = true;
+        if (layout.isAvailable(originId)) {
             plan.addMoveInWave(Move.Kind.RESTORE, partition, slot, originId);
-            return true;
-        } else if (originId != NO_NODE) {
+        } else {
             plan.postponeMove(Move.Kind.RESTORE, partition, slot, originId);
-            return true;
-        } else if (!layout.canBeHome(homeId)) {
-            return evacuateSlot(partition, slot);
-        } else if (plan.isDecided(partition)) {
+        }
+    }
+
+    private void evacuateSlot(Vacancy vacancy) {
+        int newHomeId = assignSuccessor(vacancy);
+        if (newHomeId == NO_NODE) {
+            return;
+        }
+        hasRelocations = true;
+        LedgerState state = layout.getState();
+        if (state.isLost(state.map().getNode(vacancy.oldHomeId()))) {
+            plan.addMove(Move.Kind.EVACUATE, vacancy.partition(), vacancy.slot(), newHomeId);
+        } else {
+            plan.addMoveInWave(Move.Kind.EVACUATE, vacancy.partition(), vacancy.slot(), newHomeId);
+        }
+    }
+
+    /** Withdraws the choice of an earlier pass and chooses again, in the layout only. */
+    private int assignSuccessor(Vacancy vacancy) {
+        int partition = vacancy.partition();
+        int slot = vacancy.slot();
+        layout.setHome(partition, slot, vacancy.oldHomeId());
+        int otherId = selector.selectHome(partition, slot);
+        int successorId = prefersSubstitute(partition, slot, otherId) ? layout.getMemberId(partition, slot) : otherId;
+        if (successorId != NO_NODE) {
+            layout.setHome(partition, slot, successorId);
+        }
+        return successorId;
+    }
+
+    /** The slot's substitute has the recent writes and needs no replacement, so it wins unless it is a worse home. */
+    private boolean prefersSubstitute(int partition, int slot, int otherId) {
+        int memberId = layout.getMemberId(partition, slot);
+        boolean isBackfilled = !layout.getAssignment(partition).isDeferred(memberId);
+        if (!layout.isAvailable(memberId)
+                || (!isBackfilled && layout.getFreeBytes(memberId) <= layout.getPartitionBytes(partition))) {
             return false;
-        } else if (memberId != homeId && !layout.canBeHome(memberId)) {
-            replaceLeavingSubstitute(partition, slot);
-        } else if (memberId == homeId && isOutOfSpace(partition, homeId)) {
+        }
+        return otherId == NO_NODE
+                || (layout.computeHomePenalty(partition, slot, memberId)
+                                <= layout.computeHomePenalty(partition, slot, otherId)
+                        && (isBackfilled || layout.getSurplus(memberId) < layout.getSurplus(otherId) + 1));
+    }
+
+    /** Replaces a substitute that is leaving, or a new home that became full while copying and so would never sync. */
+    private void replaceUnsuitableMember(int partition, int slot) {
+        int memberId = layout.getMemberId(partition, slot);
+        if (memberId != layout.getHomeId(partition, slot)) {
+            int substituteId = layout.canBeHome(memberId) ? NO_NODE : selector.selectSubstitute(partition, slot);
+            if (substituteId != NO_NODE) {
+                plan.addMove(Move.Kind.SUBSTITUTE, partition, slot, substituteId);
+            }
+        } else if (Layout.isIncoming(layout.getAssignment(partition), memberId)
+                && layout.isAvailable(memberId)
+                && layout.getObservation().getNode(memberId).isFull()) {
             int newHomeId = selector.selectHome(partition, slot);
             if (newHomeId != NO_NODE) {
                 plan.addMove(Move.Kind.REBALANCE, partition, slot, newHomeId);
             }
         }
-        return false;
-    }
-
-    private boolean evacuateSlot(int partition, int slot) {
-        LedgerState state = layout.getState();
-        boolean isRepair = state.isLost(state.map().getNode(layout.getHomeId(partition, slot)));
-        int newHomeId = selectSuccessor(partition, slot);
-        if (newHomeId == NO_NODE) {
-            return false;
-        }
-        if (isRepair) {
-            plan.addMove(Move.Kind.EVACUATE, partition, slot, newHomeId);
-        } else {
-            plan.addMoveInWave(Move.Kind.EVACUATE, partition, slot, newHomeId);
-        }
-        return true;
-    }
-
-    /** Prefers the slot's substitute, which has the recent writes and needs no replacement. */
-    private int selectSuccessor(int partition, int slot) {
-        int memberId = layout.getMemberId(partition, slot);
-        int otherId = selector.selectHome(partition, slot);
-        boolean hasSpace = !layout.getAssignment(partition).isDeferred(memberId)
-                || layout.getFreeBytes(memberId) > layout.getPartitionBytes(partition);
-        boolean isMemberSuitable = layout.isAvailable(memberId)
-                && hasSpace
-                && (otherId == NO_NODE
-                        || layout.computeHomePenalty(partition, slot, memberId)
-                                <= layout.computeHomePenalty(partition, slot, otherId));
-        return isMemberSuitable ? memberId : otherId;
-    }
-
-    private void replaceLeavingSubstitute(int partition, int slot) {
-        int substituteId = selector.selectSubstitute(partition, slot);
-        if (substituteId != NO_NODE) {
-            plan.addMove(Move.Kind.SUBSTITUTE, partition, slot, substituteId);
-        }
-    }
-
-    /** Whether the node became full while it was copying the partition, which would then never settle. */
-    private boolean isOutOfSpace(int partition, int nodeId) {
-        return Layout.isIncoming(layout.getAssignment(partition), nodeId)
-                && layout.isAvailable(nodeId)
-                && layout.getObservation().getNode(nodeId).isFull();
     }
 }

@@ -23,7 +23,7 @@ final class Draft {
     static final int MAX_HISTORY_ENTRIES = 4096;
     static final int MAX_FINISHED_OPERATIONS = 512;
     private static final int MAX_REFUSED_OPERATIONS = 256;
-    private static final int MAX_RETIRED_NODES = 64;
+    static final int MAX_RETIRED_NODES = 64;
     private static final int MAX_RETIRED_STORE_IDS = 4096;
     private static final int MAX_LOST_DIGESTS = 65_536;
 

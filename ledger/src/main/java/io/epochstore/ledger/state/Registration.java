@@ -139,9 +139,10 @@ public final class Registration {
 
     /** Clears the nodes' synced epochs, and supersedes the current sets that contain them. */
     private void invalidateAssignments() {
+        NodeFilter filter = new NodeFilter(registeredIds);
         for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
-            Assignment assignment = draft.getAssignment(partition);
-            if (assignment.listNamedNodeIds().stream().anyMatch(registeredIds::contains)) {
+            Assignment assignment = draft.getBase().map().getAssignment(partition);
+            if (filter.isNamedBy(assignment)) {
                 List<SyncedEpoch> remaining = assignment.syncedEpochs().stream()
                         .filter(entry -> !registeredIds.contains(entry.nodeId()))
                         .toList();

@@ -67,10 +67,11 @@ public final class Replacement {
 
     /** Supersedes each current set that contains one of {@code nodeIds} by a set with the same nodes. */
     static void supersedeSetsOf(Draft draft, Set<Integer> nodeIds) {
+        NodeFilter filter = new NodeFilter(nodeIds);
         for (int partition = 0; partition < draft.getPartitionCount() && !nodeIds.isEmpty(); partition++) {
-            List<Integer> memberIds = draft.getAssignment(partition).current().listNodeIds();
-            if (memberIds.stream().anyMatch(nodeIds::contains)) {
-                supersedeSet(draft, partition, memberIds);
+            ReplicaSet current = draft.getBase().map().getAssignment(partition).current();
+            if (filter.intersectsSet(current)) {
+                supersedeSet(draft, partition, current.listNodeIds());
             }
         }
     }
@@ -82,15 +83,18 @@ public final class Replacement {
         ReplicaSet ended =
                 Assignments.createSet(old.listNodeIds(), old.startEpoch(), draft.getEpoch(), old.isLossDeclared());
         // A set that still has two failed members can save nothing, so the declared loss extends to it.
-        long failedCount = newMemberIds.stream()
-                .filter(id -> draft.getNode(id).health() == NodeHealth.FAILED)
-                .count();
-        boolean isLossDeclared = old.isLossDeclared() && failedCount >= ReplicaSet.WRITE_QUORUM;
+        boolean isLossDeclared = old.isLossDeclared() && countFailed(draft, newMemberIds) >= ReplicaSet.WRITE_QUORUM;
         List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
         previous.add(ended);
         ReplicaSet current = Assignments.createSet(newMemberIds, draft.getEpoch(), 0, isLossDeclared);
         draft.putAssignment(partition, Assignments.withSets(assignment, current, previous));
         return ended;
+    }
+
+    private static long countFailed(Draft draft, List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(id -> draft.getNode(id).health() == NodeHealth.FAILED)
+                .count();
     }
 
     static Transition applyMoves(Draft draft, Command.ApplyMoves command) {
@@ -154,7 +158,10 @@ public final class Replacement {
         int oldMemberId = memberIds.get(move.slot());
         if (oldMemberId != move.nodeId()) {
             List<Integer> newMemberIds = Assignments.replaceElement(memberIds, move.slot(), move.nodeId());
-            record = record.withGate(supersedeSet(draft, partition, newMemberIds));
+            ReplicaSet superseded = supersedeSet(draft, partition, newMemberIds);
+            // Nodes that an operator has declared gone can neither open a gate nor mislead a reader.
+            boolean isGone = superseded.isLossDeclared() && countFailed(draft, memberIds) == ReplicaSet.SIZE;
+            record = record.withGate(isGone ? null : superseded);
         }
         draft.putPartitionRecord(partition, record);
 

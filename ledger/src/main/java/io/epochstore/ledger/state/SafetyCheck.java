@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** P8: decides whether nodes may be taken out of service, and when they may be stopped. */
 public final class SafetyCheck {
@@ -42,16 +43,12 @@ public final class SafetyCheck {
         return List.copyOf(blockers);
     }
 
-    public static List<Integer> listAffectedPartitions(LedgerState state, Set<Integer> nodeIds) {
-        List<Integer> partitions = new ArrayList<>();
-        for (int partition = 0; partition < state.partitionRecords().size(); partition++) {
-            if (containsAny(nodeIds, state.map().getAssignment(partition).listNamedNodeIds())
-                    || containsAny(
-                            nodeIds, state.partitionRecords().get(partition).homeIds())) {
-                partitions.add(partition);
-            }
-        }
-        return partitions;
+    static List<Integer> listAffectedPartitions(LedgerState state, Set<Integer> nodeIds) {
+        NodeFilter filter = new NodeFilter(nodeIds);
+        return IntStream.range(0, state.partitionRecords().size())
+                .filter(partition -> filter.isAssignedTo(state, partition))
+                .boxed()
+                .toList();
     }
 
     /** Counts the partition's full holders that {@code isCounted} accepts. */
@@ -163,14 +160,5 @@ public final class SafetyCheck {
 
     private static List<String> getNames(ClusterMap map, Set<Integer> nodeIds) {
         return nodeIds.stream().map(id -> map.getNode(id).name()).toList();
-    }
-
-    private static boolean containsAny(Set<Integer> nodeIds, List<Integer> candidateIds) {
-        for (Integer candidateId : candidateIds) {
-            if (nodeIds.contains(candidateId)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

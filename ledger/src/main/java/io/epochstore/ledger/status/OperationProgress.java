@@ -10,11 +10,11 @@ import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
+import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationType;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** What remains of an active operation and what holds it up, derived from the state and the heartbeats. */
@@ -24,7 +24,8 @@ public final class OperationProgress {
     private final ClusterObservation observation;
     private final Layout layout;
     private final Operation operation;
-    private final BitSet nodeIds = new BitSet();
+    private final List<Integer> nodeIds;
+    private final NodeFilter filter;
     private final List<Integer> pendingPartitions = new ArrayList<>();
     private long copyBytes;
 
@@ -37,7 +38,10 @@ public final class OperationProgress {
         this.observation = observation;
         this.layout = layout;
         this.operation = operation;
-        operation.nodeIds().stream().filter(id -> map.findNode(id) != null).forEach(nodeIds::set);
+        nodeIds = operation.nodeIds().stream()
+                .filter(id -> map.findNode(id) != null)
+                .toList();
+        filter = new NodeFilter(nodeIds);
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             if (isPending(partition)) {
                 pendingPartitions.add(partition);
@@ -47,7 +51,7 @@ public final class OperationProgress {
         if (operation.getType() == OperationType.ADD) {
             deficitCount = nodeIds.stream()
                     .filter(id -> !layout.isBalanced(id))
-                    .map(id -> (int) Math.max(0, Math.round(-layout.getSurplus(id))))
+                    .mapToInt(id -> (int) Math.max(0, Math.round(-layout.getSurplus(id))))
                     .sum();
         }
     }
@@ -87,7 +91,6 @@ public final class OperationProgress {
     private List<Integer> listAbsentNodes() {
         return nodeIds.stream()
                 .filter(id -> !map.getNode(id).isLive() || !observation.isResponsive(id))
-                .boxed()
                 .toList();
     }
 
@@ -102,28 +105,16 @@ public final class OperationProgress {
 
     private boolean isPending(int partition) {
         Assignment assignment = map.getAssignment(partition);
-        List<Integer> namedIds = assignment.listNamedNodeIds();
         return switch (operation.getType()) {
             case ADD, RESUME ->
                 isPendingSlot(partition, 0) || isPendingSlot(partition, 1) || isPendingSlot(partition, 2);
-            case DRAIN, RETIRE ->
-                containsOwnNode(namedIds)
-                        || containsOwnNode(
-                                state.partitionRecords().get(partition).homeIds());
+            case DRAIN, RETIRE -> filter.isAssignedTo(state, partition);
             case MAINTENANCE ->
-                containsOwnNode(namedIds)
-                        && namedIds.stream().filter(nodeIds::get).anyMatch(id -> !hasStopEvidence(assignment, id));
+                filter.isNamedBy(assignment)
+                        && assignment.listNamedNodeIds().stream()
+                                .anyMatch(id -> filter.containsNode(id) && !hasStopEvidence(assignment, id));
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
         };
-    }
-
-    private boolean containsOwnNode(List<Integer> candidateIds) {
-        for (int candidateId : candidateIds) {
-            if (nodeIds.get(candidateId)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean hasStopEvidence(Assignment assignment, int nodeId) {
@@ -133,7 +124,7 @@ public final class OperationProgress {
 
     private boolean awaitsDeclaredLoss(int partition) {
         return map.getAssignment(partition).previous().stream()
-                        .anyMatch(set -> set.isLossDeclared() && containsOwnNode(set.listNodeIds()))
+                        .anyMatch(set -> set.isLossDeclared() && filter.intersectsSet(set))
                 || operation.request().digests().stream().anyMatch(digest -> map.getPartition(digest) == partition);
     }
 
@@ -141,10 +132,10 @@ public final class OperationProgress {
     private boolean isPendingSlot(int partition, int slot) {
         Assignment assignment = map.getAssignment(partition);
         int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
-        if (nodeIds.get(layout.findRestorableOrigin(partition, slot))) {
+        if (filter.containsNode(layout.findRestorableOrigin(partition, slot))) {
             return true;
         }
-        if (!nodeIds.get(homeId)) {
+        if (!filter.containsNode(homeId)) {
             return false;
         }
         if (assignment.current().getNodeId(slot) != homeId) {
@@ -169,8 +160,9 @@ public final class OperationProgress {
         int count = 0;
         for (int slot = 0; slot < ReplicaSet.SIZE && operation.getType() != OperationType.MAINTENANCE; slot++) {
             int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
-            boolean isChangingHome =
-                    isFilling() ? nodeIds.get(layout.findRestorableOrigin(partition, slot)) : nodeIds.get(homeId);
+            boolean isChangingHome = isFilling()
+                    ? filter.containsNode(layout.findRestorableOrigin(partition, slot))
+                    : filter.containsNode(homeId);
             if (isChangingHome
                     || Layout.isIncoming(assignment, assignment.current().getNodeId(slot))) {
                 count++;

@@ -105,7 +105,9 @@ final class StallAnalysis {
                 .filter(id ->
                         isAbsent(id) && map.getNode(id).state() == NodeState.ACTIVE && !state.isLost(map.getNode(id)))
                 .toList();
-        long presentCount = memberIds.stream().filter(id -> !isAbsent(id)).count();
+        long presentCount = memberIds.stream()
+                .filter(id -> !isAbsent(id) && !assignment.isDeferred(id))
+                .count();
         if (type != OperationType.MAINTENANCE || presentCount < SafetyCheck.MIN_LIVE_COPIES) {
             addPartition(Blocker.Code.NODE_UNAVAILABLE, partition, absentIds);
         }

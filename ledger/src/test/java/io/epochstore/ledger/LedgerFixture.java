@@ -1,0 +1,345 @@
+package io.epochstore.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CoverRule;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.ReportRule;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.Planner;
+import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Move;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.StateMachine;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.status.OperationProgress;
+import io.epochstore.ledger.status.StatusReport;
+import io.epochstore.ledger.view.OperationView;
+import io.epochstore.ledger.view.Traffic;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Applies commands to a state directly, with storage nodes that sync instantly. Checks P4 and the history at each epoch. */
+public final class LedgerFixture {
+    public static final UUID CLUSTER_ID = new UUID(1, 1);
+    public static final long CAPACITY_BYTES = 1L << 40;
+
+    /** The names of the nodes that neither answer probes nor sync. */
+    public final Set<String> deadNames = new HashSet<>();
+
+    public final Map<String, Long> freeBytesByName = new HashMap<>();
+    public long partitionBytes = 1 << 20;
+
+    /** The partition copies that nodes have made of data that they did not hold. */
+    public int copyCount;
+
+    private final RandomGenerator random;
+    private LedgerState state = LedgerState.EMPTY;
+    private int lastNodeNumber;
+
+    public LedgerFixture(int partitionBits, long seed) {
+        random = new SplittableRandom(seed);
+        applyCommand(new Command.Initialize(0, CLUSTER_ID, partitionBits, Settings.DEFAULTS));
+    }
+
+    /** Returns a settled cluster of 256 partitions whose nodes, node-1 and up, are dealt over the racks in turn. */
+    public static LedgerFixture createCluster(int nodeCount, int rackCount) {
+        LedgerFixture fixture = new LedgerFixture(8, 1);
+        fixture.addNodes(fixture.registerNodes(nodeCount, rackCount));
+        return fixture;
+    }
+
+    public LedgerState getState() {
+        return state;
+    }
+
+    public ClusterMap getMap() {
+        return state.map();
+    }
+
+    public NodeInfo getNode(String name) {
+        return Objects.requireNonNull(getMap().findNode(name));
+    }
+
+    public Outcome applyCommand(Command command) {
+        LedgerState oldState = state;
+        Transition transition = StateMachine.applyCommand(state, command);
+        state = transition.state();
+        if (transition.delta() == null) {
+            assertThat(getMap()).isSameAs(oldState.map());
+        } else {
+            assertThat(transition.historyEntry().epoch())
+                    .isEqualTo(oldState.getEpoch() + 1)
+                    .isEqualTo(state.getEpoch());
+            if (oldState.map().hasPlacement()) {
+                transition.delta().changes().forEach(change -> checkChange(oldState.map(), change));
+            }
+        }
+        return transition.outcome();
+    }
+
+    private static void checkChange(ClusterMap oldMap, MapDelta.Change change) {
+        ReplicaSet oldSet = oldMap.getAssignment(change.partition()).current();
+        List<Integer> memberIds = change.assignment().current().listNodeIds();
+        if (memberIds.stream().distinct().count() != 3
+                || memberIds.stream().filter(oldSet::contains).count() < 2) {
+            throw new AssertionError("P4: %s follows %s".formatted(change, oldSet));
+        }
+    }
+
+    public static NodeProfile createProfile(String name, String rack, String host, long capacityBytes) {
+        return new NodeProfile(new Endpoint(name, host, 7000), "http://" + host, rack, host, capacityBytes);
+    }
+
+    public LedgerRequest.Register createRegister(String rack, String host, long capacityBytes) {
+        NodeProfile profile = createProfile("node-" + ++lastNodeNumber, rack, host, capacityBytes);
+        return new LedgerRequest.Register(CLUSTER_ID, profile, createId(), createId(), 0);
+    }
+
+    public UUID createId() {
+        return new UUID(random.nextLong(), random.nextLong());
+    }
+
+    public List<String> registerNodes(int nodeCount, int rackCount) {
+        return registerNodes(Stream.generate(() ->
+                        createRegister("rack-" + lastNodeNumber % rackCount, "host-" + lastNodeNumber, CAPACITY_BYTES))
+                .limit(nodeCount)
+                .toList());
+    }
+
+    public List<String> registerNodes(List<LedgerRequest.Register> requests) {
+        applyCommand(new Command.RegisterNodes(0, requests));
+        return requests.stream()
+                .map(request -> request.profile().endpoint().name())
+                .toList();
+    }
+
+    public Response registerNode(LedgerRequest.Register request) {
+        Outcome outcome = applyCommand(new Command.RegisterNodes(0, List.of(request)));
+        return ((Outcome.Registrations) outcome).responses().getFirst();
+    }
+
+    public Response restartNode(String name) {
+        return restartNode(name, getNode(name).storeId());
+    }
+
+    public Response restartNode(String name, UUID storeId) {
+        deadNames.remove(name);
+        return registerNode(new LedgerRequest.Register(CLUSTER_ID, getNode(name).profile(), storeId, createId(), 0));
+    }
+
+    public void setHealth(NodeHealth health, String... names) {
+        NavigableMap<Integer, Long> incarnations = new TreeMap<>();
+        for (String name : names) {
+            incarnations.put(getNode(name).id(), getNode(name).incarnation());
+            if (health == NodeHealth.UP) {
+                deadNames.remove(name);
+            } else {
+                deadNames.add(name);
+            }
+        }
+        applyCommand(new Command.ChangeHealth(0, health, incarnations, "test"));
+    }
+
+    public void addNodes(List<String> names) {
+        runOperation(OperationType.ADD, names.toArray(String[]::new));
+    }
+
+    /** Submits the operation, runs the cluster until it is idle, and checks that the operation is done. */
+    public void runOperation(OperationType type, String... names) {
+        Operation operation = submitOperation(type, names);
+        assertThat(operation.blockers()).isEmpty();
+        runUntilIdle();
+        assertThat(describeOperation(operation).state()).isEqualTo(OperationState.DONE);
+    }
+
+    public Operation submitOperation(OperationType type, String... names) {
+        return ((Outcome.Decided) submitRequest(createRequest(type, names))).operation();
+    }
+
+    public static OperationRequest createRequest(OperationType type, String... names) {
+        return new OperationRequest(type, List.of(names), List.of(), "alice", "patching", null, null);
+    }
+
+    public Outcome submitRequest(OperationRequest request) {
+        NavigableMap<Integer, Long> responders = new TreeMap<>();
+        NavigableMap<Integer, AdmissionEvidence.Space> space = new TreeMap<>();
+        observeCluster().nodes().forEach((nodeId, observed) -> {
+            NodeStatistics statistics = observed.getStatistics();
+            space.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
+            if (observed.isResponsive()) {
+                responders.put(nodeId, getMap().getNode(nodeId).incarnation());
+            }
+        });
+        return applyCommand(
+                new Command.SubmitOperation(0, request, new AdmissionEvidence(responders, space, List.of())));
+    }
+
+    public OperationView describeOperation(Operation operation) {
+        return createReport().describeOperation(state.operations().get(operation.id()));
+    }
+
+    public StatusReport createReport() {
+        return new StatusReport(state, observeCluster(), Map.of());
+    }
+
+    public ClusterObservation observeCluster() {
+        int[] loads = countLoads();
+        NavigableMap<Integer, NodeObservation> nodes = new TreeMap<>();
+        for (NodeInfo node : getMap().nodes()) {
+            long usedBytes = loads[node.id()] * partitionBytes;
+            long freeBytes =
+                    freeBytesByName.getOrDefault(node.name(), node.profile().capacityBytes() - usedBytes);
+            boolean isAlive = !deadNames.contains(node.name());
+            LedgerRequest.Heartbeat heartbeat = new LedgerRequest.Heartbeat(
+                    node.id(),
+                    node.incarnation(),
+                    isAlive ? state.getEpoch() : 0,
+                    true,
+                    List.of(),
+                    List.of(),
+                    new NodeStatistics(0, usedBytes, freeBytes, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0),
+                    null,
+                    List.of());
+            nodes.put(node.id(), new NodeObservation(heartbeat, 0, isAlive, !isAlive, Traffic.NONE));
+        }
+        long[] sizes = new long[getMap().getPartitionCount()];
+        Arrays.fill(sizes, partitionBytes);
+        return new ClusterObservation(nodes, sizes, new long[sizes.length]);
+    }
+
+    /** Returns the number of current sets that contain each node, by node ID. */
+    public int[] countLoads() {
+        int[] loads = new int[state.lastNodeId() + 1];
+        getMap().assignments()
+                .forEach(assignment -> assignment.current().listNodeIds().forEach(id -> loads[id]++));
+        return loads;
+    }
+
+    public int getLoad(String name) {
+        return countLoads()[getNode(name).id()];
+    }
+
+    /** Commits the planner's next moves, and returns them. */
+    public List<Move> applyPlan() {
+        ClusterObservation observation = observeCluster();
+        if (!getMap().hasPlacement()) {
+            applyCommand(
+                    new Command.PlacePartitions(0, Planner.placePartitions(state, observation, random.nextLong())));
+        }
+        List<Move> moves =
+                Planner.planMoves(state, observation, random.nextLong()).moves();
+        long oldEpoch = state.getEpoch();
+        applyCommand(new Command.ApplyMoves(0, moves, observation.collectAdoptedEpochs()));
+        assertThat(state.getEpoch() > oldEpoch).isEqualTo(!moves.isEmpty());
+        return moves;
+    }
+
+    /** Commits every report that the running nodes can make, and returns whether there was one. */
+    public boolean syncNodes() {
+        ClusterMap map = getMap();
+        IntPredicate isAlive = id -> !deadNames.contains(map.getNode(id).name());
+        Map<Integer, List<LedgerRequest.SyncReport>> reports = new TreeMap<>();
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            Assignment assignment = map.getAssignment(partition);
+            for (int nodeId : assignment.current().listNodeIds()) {
+                if (canReport(map, assignment, nodeId, isAlive)) {
+                    reports.computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(new LedgerRequest.SyncReport(partition, map.epoch()));
+                    copyCount += Layout.isIncoming(assignment, nodeId) ? 1 : 0;
+                }
+            }
+        }
+        applyCommand(new Command.ApplyReports(
+                0,
+                reports.entrySet().stream()
+                        .map(node -> new Command.NodeReports(
+                                node.getKey(), map.getNode(node.getKey()).incarnation(), node.getValue()))
+                        .toList()));
+        return !reports.isEmpty();
+    }
+
+    /** Whether a current member that has pulled from all reachable nodes has a sync report to make (P7). */
+    public static boolean canReport(ClusterMap map, Assignment assignment, int nodeId, IntPredicate isReachable) {
+        return !assignment.isDeferred(nodeId)
+                && ReportRule.isReportRelevant(map, assignment, nodeId, map.epoch())
+                && isReachable.test(nodeId)
+                && CoverRule.coversPreviousSets(map, assignment, isReachable);
+    }
+
+    public void runUntilIdle() {
+        for (int round = 0; round < 10_000; round++) {
+            if (!applyPlan().isEmpty()) {
+                continue;
+            }
+            completeOperations();
+            if (!syncNodes()) {
+                return;
+            }
+        }
+        throw new AssertionError("the cluster is still changing after 10,000 rounds");
+    }
+
+    private void completeOperations() {
+        for (Operation operation : state.listActiveOperations()) {
+            ClusterObservation observation = observeCluster();
+            if (new OperationProgress(state, observation, new Layout(state, observation), operation).isComplete()) {
+                applyCommand(new Command.CompleteOperation(0, operation.id()));
+            }
+        }
+    }
+
+    public List<List<Integer>> listMembers() {
+        return getMap().assignments().stream()
+                .map(assignment -> assignment.current().listNodeIds())
+                .toList();
+    }
+
+    public String getMemberName(int partition, int slot) {
+        return getMap().getNode(getMap().getAssignment(partition).current().getNodeId(slot))
+                .name();
+    }
+
+    public boolean isSettled() {
+        return getMap().assignments().stream().allMatch(Assignment::isSettled);
+    }
+
+    public int getMinLiveCopies() {
+        return getMap().assignments().stream()
+                .mapToInt(getMap()::countLiveCopies)
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,259 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.LedgerFixture;
+import io.epochstore.ledger.log.LedgerLog;
+import io.epochstore.ledger.log.LogStatus;
+import io.epochstore.ledger.log.SubmitResult;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerFormat;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.StateMachine;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.HealthCheck;
+import io.epochstore.ledger.view.OperationView;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A coordinator on a simulated loop, with a one-member log and nodes that only send heartbeats and sync instantly. */
+final class CoordinatorFixture implements LedgerLog, Transport {
+    private static final long COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A storage node and its faults. */
+    static final class FakeNode {
+        final NodeProfile profile;
+        final UUID storeId;
+        Response.Registered registration;
+        boolean reachesLedger = true;
+        boolean isReachable = true;
+        boolean isDiskHealthy = true;
+        long movedBytes;
+
+        FakeNode(NodeProfile profile, UUID storeId) {
+            this.profile = profile;
+            this.storeId = storeId;
+        }
+
+        void setRunning(boolean isRunning) {
+            reachesLedger = isRunning;
+            isReachable = isRunning;
+        }
+    }
+
+    final Scheduler scheduler = new Scheduler(1);
+    final SimulatedLoop loop = scheduler.createLoop();
+    final Coordinator coordinator =
+            new Coordinator(new CoordinatorConfig(LedgerFixture.CLUSTER_ID, 7, Settings.DEFAULTS), loop, this, this);
+    final Map<String, FakeNode> nodes = new LinkedHashMap<>();
+
+    /** Every command that was appended, committed or not. */
+    final List<Command> appendedCommands = new ArrayList<>();
+
+    boolean isLeader = true;
+    boolean hasQuorum = true;
+
+    /** Selects the nodes whose gossip notices an unreachable peer. */
+    Predicate<FakeNode> canSuspect = _ -> true;
+
+    private final RandomGenerator random = scheduler.splitRandom();
+    private final int rackCount;
+    private LedgerState state = LedgerState.EMPTY;
+    private long appliedIndex;
+
+    /** Starts a cluster whose nodes, node-1 and up, are dealt over the racks in turn. */
+    CoordinatorFixture(int nodeCount, int rackCount) {
+        this.rackCount = rackCount;
+        coordinator.start();
+        runUntil(() -> state.getEpoch() > 0, 1);
+        runOperation(OperationType.ADD, startNodes(nodeCount));
+        runSeconds(3);
+    }
+
+    @Override
+    public void submitCommand(Command command, Consumer<SubmitResult> callback) {
+        if (!isLeader) {
+            loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
+            return;
+        }
+        appendedCommands.add(command);
+        if (!hasQuorum) {
+            loop.schedule(HEARTBEAT_NANOS, () -> callback.accept(new SubmitResult.Unknown("timeout")));
+            return;
+        }
+        byte[] entry = LedgerFormat.encodeCommand(command);
+        loop.schedule(COMMIT_NANOS, () -> {
+            Transition transition = StateMachine.applyCommand(state, LedgerFormat.decodeCommand(entry));
+            state = transition.state();
+            coordinator.acceptTransition(++appliedIndex, transition);
+            callback.accept(new SubmitResult.Committed(transition.outcome()));
+        });
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        LedgerMembership membership = new LedgerMembership(1, List.of(), List.of());
+        return new LogStatus("ledger-1", "ledger-1", isLeader, true, appendedCommands.size(), membership);
+    }
+
+    @Override
+    public void sendRequest(
+            Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+        FakeNode node = nodes.get(target.name());
+        if (node.isReachable && node.isDiskHealthy) {
+            loop.execute(() -> handler.accept(new Response.Pong(state.getEpoch(), node.registration.incarnation())));
+        } else {
+            loop.schedule(timeoutNanos, () -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "timeout")));
+        }
+    }
+
+    String[] startNodes(int count) {
+        String[] names = new String[count];
+        for (int index = 0; index < count; index++) {
+            int number = nodes.size() + 1;
+            names[index] = "node-" + number;
+            NodeProfile profile = LedgerFixture.createProfile(
+                    names[index], "rack-" + (number - 1) % rackCount, "host-" + number, LedgerFixture.CAPACITY_BYTES);
+            FakeNode node = new FakeNode(profile, new UUID(0, number));
+            nodes.put(names[index], node);
+            restartNode(names[index]);
+            scheduler.schedule(random.nextLong(HEARTBEAT_NANOS), () -> sendHeartbeat(node));
+        }
+        runUntil(() -> nodes.values().stream().allMatch(node -> node.registration != null), 5);
+        return names;
+    }
+
+    void restartNode(String name) {
+        FakeNode node = nodes.get(name);
+        node.setRunning(true);
+        node.registration = null;
+        node.movedBytes = 0;
+        coordinator.handleRequest(
+                createRegister(node.profile, node.storeId),
+                response -> node.registration = (Response.Registered) response);
+    }
+
+    Request createRegister(NodeProfile profile, UUID storeId) {
+        return new LedgerRequest.Register(
+                LedgerFixture.CLUSTER_ID, profile, storeId, new UUID(1, random.nextLong()), 0);
+    }
+
+    private void sendHeartbeat(FakeNode node) {
+        scheduler.schedule(HEARTBEAT_NANOS, () -> sendHeartbeat(node));
+        if (!node.reachesLedger || node.registration == null || loop.isPaused()) {
+            return;
+        }
+        List<Integer> suspectedIds = nodes.values().stream()
+                .filter(peer ->
+                        !peer.isReachable && peer.registration != null && node.isReachable && canSuspect.test(node))
+                .map(peer -> peer.registration.nodeId())
+                .toList();
+        Request heartbeat = new LedgerRequest.Heartbeat(
+                node.registration.nodeId(),
+                node.registration.incarnation(),
+                state.getEpoch(),
+                node.isDiskHealthy,
+                suspectedIds,
+                listReports(node.registration.nodeId()),
+                new NodeStatistics(0, 1, LedgerFixture.CAPACITY_BYTES, 0, node.movedBytes, 0, 3, 0, 0, 0, 0, 0, 0),
+                List.of(new PartitionUsage(random.nextInt(128), 10, 1000)),
+                List.of());
+        coordinator.handleRequest(heartbeat, _ -> {});
+    }
+
+    private List<LedgerRequest.SyncReport> listReports(int nodeId) {
+        ClusterMap map = state.map();
+        IntPredicate isReachable = id -> nodes.get(map.getNode(id).name()).isReachable;
+        return IntStream.range(0, map.assignments().size())
+                .filter(partition -> map.getAssignment(partition).current().contains(nodeId)
+                        && LedgerFixture.canReport(map, map.getAssignment(partition), nodeId, isReachable))
+                .mapToObj(partition -> new LedgerRequest.SyncReport(partition, map.epoch()))
+                .toList();
+    }
+
+    LedgerState getState() {
+        return state;
+    }
+
+    NodeHealth getHealth(String name) {
+        return state.map().findNode(name).health();
+    }
+
+    void runSeconds(double seconds) {
+        scheduler.runFor(Duration.ofMillis((long) (seconds * 1000)));
+    }
+
+    void runUntil(BooleanSupplier condition, int timeoutSeconds) {
+        assertThat(scheduler.runUntil(condition, Duration.ofSeconds(timeoutSeconds)))
+                .as("condition within %d s", timeoutSeconds)
+                .isTrue();
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        AtomicReference<T> result = new AtomicReference<>();
+        call.accept(result::set);
+        runUntil(() -> result.get() != null, 10);
+        return result.get();
+    }
+
+    AdminResult<OperationView> submitOperation(OperationType type, boolean isDryRun, String... names) {
+        return awaitResult(callback ->
+                coordinator.getAdmin().submitOperation(LedgerFixture.createRequest(type, names), isDryRun, callback));
+    }
+
+    /** Checks that the operation is done within 3 s, which is the ledger's share of its duration. */
+    void runOperation(OperationType type, String... names) {
+        OperationView view = getValue(submitOperation(type, false, names));
+        runUntil(() -> state.operations().get(view.id()).state() == OperationState.DONE, 3);
+    }
+
+    void changeSetting(String key, String value) {
+        getValue(this.<AdminResult<Settings>>awaitResult(
+                callback -> coordinator.getAdmin().changeSettings(Map.of(key, value), "alice", "", callback)));
+    }
+
+    ClusterView describeCluster() {
+        return awaitResult(coordinator.getAdmin()::describeCluster);
+    }
+
+    List<String> listCheckCodes() {
+        return describeCluster().checks().stream().map(HealthCheck::code).toList();
+    }
+
+    static <T> T getValue(AdminResult<T> result) {
+        assertThat(result).isInstanceOf(AdminResult.Success.class);
+        return ((AdminResult.Success<T>) result).value();
+    }
+}

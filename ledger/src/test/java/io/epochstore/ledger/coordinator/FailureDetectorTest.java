@@ -1,0 +1,180 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.ledger.state.OperationType;
+import io.epochstore.ledger.state.PartitionRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Twelve nodes in four racks; node-1, node-5 and node-9 share one. */
+class FailureDetectorTest {
+    private final CoordinatorFixture fixture = new CoordinatorFixture(12, 4);
+    private final CoordinatorFixture.FakeNode node = fixture.nodes.get("node-1");
+    private final long initialEpoch = fixture.getState().getEpoch();
+
+    @Test
+    void repeatedPausesMakeNoEpoch() {
+        for (int count = 0; count < 6; count++) {
+            node.setRunning(false);
+            fixture.runSeconds(3);
+            assertThat(fixture.listCheckCodes()).containsExactly("NODE_SUSPECTED");
+            node.setRunning(true);
+            fixture.runSeconds(7);
+        }
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+    }
+
+    @Test
+    void deadNodeIsDownAfterTheTimeoutAndRepairedAfterTheDelayWhateverTheWallClock() {
+        fixture.changeSetting("repair_delay", "30s");
+        node.setRunning(false);
+        fixture.loop.shiftWallClock(TimeUnit.HOURS.toMillis(1));
+
+        fixture.runSeconds(9);
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.UP);
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 2);
+        fixture.runSeconds(29);
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.DOWN);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+        fixture.runSeconds(4);
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.FAILED);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
+    }
+
+    @Test
+    void suspicionFromOneRackIsNotEnough() {
+        fixture.canSuspect = peer -> peer.profile.rack().equals("rack-1");
+        node.setRunning(false);
+
+        fixture.runSeconds(30);
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+    }
+
+    @Test
+    void nodeThatOnlyTheLedgerCannotHearStaysUp() {
+        node.reachesLedger = false;
+
+        fixture.runSeconds(30);
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+        assertThat(fixture.listCheckCodes()).containsExactly("NODE_SILENT");
+    }
+
+    @Test
+    void nodeThatOnlyTheLedgerCanHearIsDownUntilPeersReachIt() {
+        node.isReachable = false;
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 12);
+
+        assertThat(fixture.scheduler.runUntil(
+                        () -> fixture.getHealth("node-1") == NodeHealth.UP, Duration.ofSeconds(30)))
+                .isFalse();
+
+        node.isReachable = true;
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.UP, 2);
+    }
+
+    @Test
+    void badDiskIsDownWithoutSuspicion() {
+        node.isDiskHealthy = false;
+
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 3);
+
+        assertThat(fixture.listCheckCodes()).contains("DISK_FAULT", "NODE_DOWN");
+    }
+
+    @Test
+    void pausedLeaderBlamesNoNode() {
+        fixture.loop.pause();
+        fixture.runSeconds(30);
+        fixture.loop.resume();
+        fixture.runSeconds(5);
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+    }
+
+    @Test
+    void newLeaderListensFirstAndKeepsTheTimersOfItsTimeAsFollower() {
+        fixture.isLeader = false;
+        node.setRunning(false);
+        fixture.runSeconds(20);
+
+        fixture.isLeader = true;
+        fixture.runSeconds(1.5);
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.UP);
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 1);
+    }
+
+    @Test
+    void flappingNodeMustStayHealthyForLongerEachTime() {
+        List<Long> holdSeconds = new ArrayList<>();
+        for (int count = 0; count < 4; count++) {
+            node.setRunning(false);
+            fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 12);
+            fixture.runSeconds(1);
+            node.setRunning(true);
+            long startNanos = fixture.scheduler.readNanos();
+            fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.UP, 20);
+            holdSeconds.add(TimeUnit.NANOSECONDS.toSeconds(fixture.scheduler.readNanos() - startNanos));
+        }
+
+        assertThat(holdSeconds).containsExactly(0L, 2L, 4L, 8L);
+    }
+
+    @Test
+    void twoSilentMembersAreSwappedBeforeEitherIsDown() {
+        List<PartitionRecord> oldRecords = fixture.getState().partitionRecords();
+        node.setRunning(false);
+        fixture.nodes.get("node-2").setRunning(false);
+
+        fixture.runSeconds(2.5);
+
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.UP);
+        for (int partition = 0; partition < oldRecords.size(); partition++) {
+            boolean isShared = oldRecords.get(partition).homeIds().containsAll(List.of(1, 2));
+            assertThat(fixture.getState().map().getAssignment(partition).deferredNodeIds())
+                    .hasSize(isShared ? 1 : 0);
+        }
+        assertThat(fixture.getState().getEpoch()).isGreaterThan(initialEpoch);
+
+        fixture.nodes.values().forEach(peer -> peer.setRunning(true));
+        fixture.runSeconds(3);
+        assertThat(fixture.describeCluster().unsettledPartitions()).isZero();
+    }
+
+    @Test
+    void rackOutageIsNotRepairedUntilAnOperatorDecides() {
+        fixture.changeSetting("repair_delay", "5s");
+        String[] names = {"node-1", "node-5", "node-9"};
+        Stream.of(names).forEach(name -> fixture.nodes.get(name).setRunning(false));
+
+        fixture.runSeconds(60);
+        assertThat(fixture.describeCluster().nodesByHealth()).containsEntry(NodeHealth.DOWN, 3);
+        assertThat(fixture.listCheckCodes()).contains("MASS_FAILURE");
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+
+        fixture.runOperation(OperationType.RETIRE, names);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
+    }
+
+    @Test
+    void maintenanceOutlastsTheRepairDelayAndExpiresIntoRepair() {
+        fixture.changeSetting("repair_delay", "1s");
+        fixture.changeSetting("maintenance_timeout", "40s");
+        fixture.runOperation(OperationType.MAINTENANCE, "node-1");
+        node.setRunning(false);
+
+        fixture.runSeconds(30);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+        fixture.runSeconds(15);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
+        assertThat(fixture.listCheckCodes()).contains("MAINTENANCE_EXPIRED");
+    }
+}
