@@ -39,7 +39,7 @@ public final class StartupTraining {
             Files.writeString(directory.resolve(ClusterManifest.FILE_NAME), """
                     {"format_version": 1, "admin_token": "training", "process_options": {},
                      "ledger": [{"name": "ledger-1", "admin_url": "http://%s"}],
-                     "nodes": [{"name": "node-1", "rack": "rack-1", "http_url": "http://%1$s", "rpc_address": "%1$s"}]}""".formatted(address));
+                     "nodes": [{"name": "node-1", "process_name": "node-1", "http_url": "http://%1$s", "rpc_address": "%1$s"}]}""".formatted(address));
             for (String command : List.of(
                     "status", "history", "node list", "node drain node-1 --json", "operation list", "cluster list")) {
                 runCommand(directory, command.split(" ", -1));

@@ -64,8 +64,11 @@ final class ClusterDirectory {
     /** Reads, changes and writes the manifest, excluding other threads and processes. */
     ClusterManifest updateManifest(UnaryOperator<ClusterManifest> change) {
         return callWithLock(() -> {
-            ClusterManifest manifest = change.apply(ClusterManifest.readFrom(path));
-            manifest.writeTo(path);
+            ClusterManifest oldManifest = ClusterManifest.readFrom(path);
+            ClusterManifest manifest = change.apply(oldManifest);
+            if (!manifest.equals(oldManifest)) {
+                manifest.writeTo(path);
+            }
             return manifest;
         });
     }
@@ -91,10 +94,24 @@ final class ClusterDirectory {
                 .name();
     }
 
-    /** Writes the configuration file of {@code entry}, and returns the arguments that run it. */
+    /** Writes the configuration file of the process that hosts {@code entry}, and returns the arguments that run it. */
     List<String> prepareArguments(ClusterManifest manifest, ProcessEntry entry) {
+        List<ProcessEntry> hostedEntries = manifest.listProcesses().stream()
+                .filter(other -> other.processName().equals(entry.processName()))
+                .toList();
+        StringBuilder text = new StringBuilder("# Written from cluster.json at each start.\n");
+        for (ProcessEntry hostedEntry : hostedEntries) {
+            text.append("[%s]\n".formatted(hostedEntry.name()));
+            collectConfigValues(manifest, hostedEntry)
+                    .forEach((key, value) -> text.append("%s = \"%s\"\n".formatted(key, value)));
+        }
+        Path configFile = path.resolve("config").resolve(entry.processName() + ".conf");
+        PrivateFiles.replaceFile(configFile, text.toString());
+        return List.of(entry instanceof ProcessEntry.Node ? "server" : "ledger", "--config", configFile.toString());
+    }
+
+    private Map<String, Object> collectConfigValues(ClusterManifest manifest, ProcessEntry entry) {
         Map<String, Object> values = new LinkedHashMap<>();
-        values.put("name", entry.name());
         values.put("cluster-id", manifest.clusterId());
         values.put("data-dir", entry.dataDir());
         values.put(
@@ -109,22 +126,17 @@ final class ClusterDirectory {
         }
         if (entry instanceof ProcessEntry.Node node) {
             values.put("rack", node.rack());
-            values.put("host", node.name()); // Each process stands for a machine.
+            values.put("host", node.name()); // Each node stands for a machine.
             values.put("http-port", node.httpUrl().getPort());
             values.put("rpc-port", node.toEndpoint().port());
             Optional.ofNullable(manifest.processOptions().nodeCapacityBytes())
                     .ifPresent(bytes -> values.put("capacity", bytes));
         }
-        Path configFile = path.resolve("config").resolve(entry.name() + ".conf");
-        PrivateFiles.replaceFile(
-                configFile,
-                values.entrySet().stream()
-                        .map(value -> "%s = \"%s\"\n".formatted(value.getKey(), value.getValue()))
-                        .collect(Collectors.joining("", "# Written from cluster.json at each start.\n", "")));
-        return List.of(entry instanceof ProcessEntry.Node ? "server" : "ledger", "--config", configFile.toString());
+        return values;
     }
 
     private ClusterManifest createManifest(ClusterOptions options, PortAllocator ports) {
+        ProcessOptions processOptions = options.toProcessOptions();
         CredentialsDirectory credentials = getCredentials();
         credentials.createTokens();
         if (options.isTlsEnabled) {
@@ -137,7 +149,7 @@ final class ClusterDirectory {
                 options.isTlsEnabled ? credentials.getCaFile().toString() : null,
                 options.rackCount,
                 options.nodeCount,
-                options.toProcessOptions(),
+                processOptions,
                 List.of(),
                 List.of());
         List<Integer> adminPorts = ports.allocatePorts(options.ledgerCount);
@@ -163,7 +175,9 @@ final class ClusterDirectory {
             manifest.ledger().forEach(member -> PrivateFiles.deleteTree(Path.of(member.dataDir())));
             PrivateFiles.deleteTree(path.resolve("credentials"));
             throw new LauncherException("cannot format the ledger; the logs are in %s:%n%s"
-                    .formatted(path.resolve("logs"), control.readLogTail("ledger-1")));
+                    .formatted(
+                            path.resolve("logs"),
+                            control.readLogTail(manifest.ledger().getFirst())));
         }
     }
 
@@ -172,9 +186,13 @@ final class ClusterDirectory {
         for (int httpPort : httpPorts) {
             String name = "node-" + (nodes.size() + 1);
             String rack = "rack-" + (nodes.size() % manifest.rackCount() + 1);
+            int indexInProcess = (nodes.size() - manifest.nodes().size())
+                    % manifest.processOptions().nodesPerProcess();
+            String processName = indexInProcess == 0 ? name : nodes.getLast().processName();
             nodes.add(new ProcessEntry.Node(
                     name,
                     rack,
+                    processName,
                     0,
                     formatUrl(manifest, httpPort),
                     allocateAddress(ports),

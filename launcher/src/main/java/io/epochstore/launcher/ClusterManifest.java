@@ -98,13 +98,13 @@ public record ClusterManifest(
                 formatVersion, clusterId, token, caFile, rackCount, initialNodeCount, processOptions, ledger, nodes);
     }
 
-    ClusterManifest withPid(String name, long pid) {
+    ClusterManifest withPid(String processName, long pid) {
         return withProcesses(
                 ledger.stream()
-                        .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
+                        .map(member -> member.processName().equals(processName) ? member.withPid(pid) : member)
                         .toList(),
                 nodes.stream()
-                        .map(node -> node.name().equals(name) ? node.withPid(pid) : node)
+                        .map(node -> node.processName().equals(processName) ? node.withPid(pid) : node)
                         .toList());
     }
 

@@ -26,6 +26,7 @@ public final class ClusterOptions {
     private @Nullable String cpuList;
     private @Nullable String heapSize;
     private @Nullable Long nodeCapacityBytes;
+    private int nodesPerProcess = 1;
     private boolean isPartitionable;
 
     public ClusterOptions setNodeCount(int count) {
@@ -87,6 +88,12 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Runs this many storage nodes in each JVM, so that a machine holds more. A signal then affects all of them. */
+    public ClusterOptions setNodesPerProcess(int count) {
+        nodesPerProcess = checkRange("nodes per process", count, 1, 200);
+        return this;
+    }
+
     /** Generates credentials, and requires TLS and tokens on every port. */
     public ClusterOptions setTlsEnabled(boolean isEnabled) {
         isTlsEnabled = isEnabled;
@@ -100,8 +107,16 @@ public final class ClusterOptions {
     }
 
     ProcessOptions toProcessOptions() {
+        if (isPartitionable && nodesPerProcess > 1) {
+            throw new IllegalArgumentException("a partitionable cluster needs one process for each node");
+        }
         return new ProcessOptions(
-                cpuList, heapSize, List.copyOf(jvmOptions), nodeCapacityBytes, isPartitionable ? FIRST_GROUP_ID : null);
+                cpuList,
+                heapSize,
+                List.copyOf(jvmOptions),
+                nodeCapacityBytes,
+                nodesPerProcess,
+                isPartitionable ? FIRST_GROUP_ID : null);
     }
 
     private static int checkRange(String name, int value, int min, int max) {

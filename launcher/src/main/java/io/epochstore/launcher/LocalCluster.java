@@ -127,12 +127,20 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path getLogFile(String name) {
-        return processes.getLogFile(name);
+        return processes.getLogFile(getManifest().getProcess(name));
     }
 
     /** Returns the process, also if it is paused, for its PID and CPU time. */
     public Optional<ProcessHandle> findProcess(String name) {
         return processes.findProcess(getManifest().getProcess(name));
+    }
+
+    /** Returns the names of the ledger members and nodes whose processes run. */
+    public List<String> listRunningNames() {
+        return getManifest().listProcesses().stream()
+                .filter(entry -> processes.findProcess(entry).isPresent())
+                .map(ProcessEntry::name)
+                .toList();
     }
 
     /** Waits until the ledger has a leader that is running, and returns its name. */
@@ -284,7 +292,7 @@ public final class LocalCluster implements AutoCloseable {
                 }
                 List<String> arguments = files.prepareArguments(manifest, entry);
                 return manifest.withPid(
-                        name,
+                        entry.processName(),
                         processes
                                 .startProcess(entry, manifest.processOptions(), arguments)
                                 .pid());

@@ -29,8 +29,8 @@ final class ProcessControl {
         this.directory = directory;
     }
 
-    Path getLogFile(String name) {
-        return directory.resolve("logs").resolve(name + ".log");
+    Path getLogFile(ProcessEntry entry) {
+        return directory.resolve("logs").resolve(entry.processName() + ".log");
     }
 
     /** Starts the process in its own session, so that it outlives this one and its terminal. */
@@ -53,7 +53,7 @@ final class ProcessControl {
         command.addAll(listJvmOptions(entry, options));
         command.add(MAIN_CLASS);
         command.addAll(arguments);
-        Path logFile = getLogFile(entry.name());
+        Path logFile = getLogFile(entry);
         var builder = new ProcessBuilder(command)
                 .directory(directory.toFile())
                 .redirectInput(new File("/dev/null"))
@@ -135,13 +135,13 @@ final class ProcessControl {
     void checkRunning(ProcessEntry entry) {
         if (findProcess(entry).isEmpty()) {
             throw new LauncherException("%s has exited; the end of %s is:%n%s"
-                    .formatted(entry.name(), getLogFile(entry.name()), readLogTail(entry.name())));
+                    .formatted(entry.name(), getLogFile(entry), readLogTail(entry)));
         }
     }
 
-    String readLogTail(String name) {
+    String readLogTail(ProcessEntry entry) {
         try {
-            List<String> lines = new String(Files.readAllBytes(getLogFile(name)), StandardCharsets.UTF_8)
+            List<String> lines = new String(Files.readAllBytes(getLogFile(entry)), StandardCharsets.UTF_8)
                     .lines()
                     .toList();
             return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
@@ -151,7 +151,10 @@ final class ProcessControl {
     }
 
     private List<ProcessHandle> listRunning(List<? extends ProcessEntry> entries) {
-        return entries.stream().flatMap(entry -> findProcess(entry).stream()).toList();
+        return entries.stream()
+                .flatMap(entry -> findProcess(entry).stream())
+                .distinct()
+                .toList();
     }
 
     private static void waitForExit(List<ProcessHandle> handles, Duration timeout) {
@@ -181,7 +184,7 @@ final class ProcessControl {
     }
 
     private String formatMarker(ProcessEntry entry) {
-        return "-Depochstore.process=" + directory.resolve(entry.name());
+        return "-Depochstore.process=" + directory.resolve(entry.processName());
     }
 
     private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
@@ -204,7 +207,7 @@ final class ProcessControl {
                         .split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(jvmOptions::add);
-        options.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{name}", entry.name())));
+        options.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{name}", entry.processName())));
         return jvmOptions;
     }
 

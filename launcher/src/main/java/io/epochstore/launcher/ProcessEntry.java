@@ -5,9 +5,14 @@ import java.net.URI;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** One process of a local cluster, as the manifest records it. */
+/** A ledger member or storage node of a local cluster, as the manifest records it. */
 public sealed interface ProcessEntry {
     String name();
+
+    /** Returns the name of its JVM, which for nodes that share one is the name of the first. */
+    default String processName() {
+        return name();
+    }
 
     /** Returns the ID that the process had when it was last started, or 0. */
     long pid();
@@ -50,7 +55,7 @@ public sealed interface ProcessEntry {
     }
 
     /** A storage node. */
-    record Node(String name, String rack, long pid, URI httpUrl, String rpcAddress, String dataDir)
+    record Node(String name, String rack, String processName, long pid, URI httpUrl, String rpcAddress, String dataDir)
             implements ProcessEntry {
         @Override
         public List<Integer> listPorts() {
@@ -58,7 +63,7 @@ public sealed interface ProcessEntry {
         }
 
         Node withPid(long newPid) {
-            return new Node(name, rack, newPid, httpUrl, rpcAddress, dataDir);
+            return new Node(name, rack, processName, newPid, httpUrl, rpcAddress, dataDir);
         }
     }
 }

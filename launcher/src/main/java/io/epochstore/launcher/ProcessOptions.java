@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param heapSize the maximum heap of each process, in the syntax of {@code -Xmx}
  * @param jvmOptions appended to the standard options; {@code {name}} stands for the process's name
  * @param nodeCapacityBytes the capacity of each storage node, by default that of the file system
+ * @param nodesPerProcess the storage nodes in one JVM, which a signal affects together
  * @param firstGroupId if set, each process runs under its own group ID, by which {@link NetworkPartition} knows it
  */
 public record ProcessOptions(
@@ -17,4 +18,5 @@ public record ProcessOptions(
         @Nullable String heapSize,
         List<String> jvmOptions,
         @Nullable Long nodeCapacityBytes,
+        int nodesPerProcess,
         @Nullable Integer firstGroupId) {}

@@ -31,7 +31,7 @@ final class ReadinessProbe implements AutoCloseable {
         for (String name : names) {
             ProcessEntry entry = manifest.getProcess(name);
             Polling.waitUntil(
-                    "%s to be ready (log: %s)".formatted(name, processes.getLogFile(name)),
+                    "%s to be ready (log: %s)".formatted(name, processes.getLogFile(entry)),
                     timeout,
                     () -> switch (entry) {
                         case ProcessEntry.Node node -> readEpoch(node) > 0;

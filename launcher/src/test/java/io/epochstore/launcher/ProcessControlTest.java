@@ -19,6 +19,7 @@ class ProcessControlTest {
             var entry = new ProcessEntry.Node(
                     "node-1",
                     "rack-1",
+                    "node-1",
                     unrelatedProcess.pid(),
                     URI.create("http://127.0.0.1:1"),
                     "127.0.0.1:2",

@@ -34,7 +34,14 @@ class PackageTest {
 
         assertThat(runProgram(command, "--version").stdout().strip().replace(' ', '-'))
                 .isEqualTo(unpackedDirectories[0].getName());
-        assertThat(runProgram(command, "cluster", "start", "--nodes=4", "--base-port=0", "--partitions=64")
+        assertThat(runProgram(
+                                command,
+                                "cluster",
+                                "start",
+                                "--nodes=4",
+                                "--nodes-per-process=2",
+                                "--base-port=0",
+                                "--partitions=64")
                         .stdout())
                 .contains("takes writes");
         String digest = runProgram(command, "put", file).stdout().substring(0, 64);

@@ -38,7 +38,7 @@ final class RollingPatch {
             required = true,
             paramLabel = "SCRIPT",
             description =
-                    "Run by sh for each node once it is safe to stop, with EPOCHSTORE_NODE, EPOCHSTORE_NODE_HOST and EPOCHSTORE_NODE_RACK set. It must leave the node running or starting.")
+                    "Run by sh for each node once it is safe to stop, with EPOCHSTORE_NODE, EPOCHSTORE_NODE_HOST and EPOCHSTORE_NODE_RACK set. It may return once the node is starting again, but not before it has stopped.")
     String script = "";
 
     @Option(

@@ -97,6 +97,12 @@ public final class ClusterCommand {
         @Option(names = "--partitionable", description = "Permit `cluster partition`. Needs root and nftables.")
         boolean isPartitionable;
 
+        @Option(
+                names = "--nodes-per-process",
+                paramLabel = "N",
+                description = "Storage nodes in each JVM, for more nodes than the machine has memory for. Default: 1.")
+        int nodesPerProcess = 1;
+
         ClusterOptions toClusterOptions() {
             ClusterOptions options = new ClusterOptions()
                     .setNodeCount(nodeCount)
@@ -107,6 +113,7 @@ public final class ClusterCommand {
                     .setTlsEnabled(isTlsEnabled)
                     .setHeapSize(heapSize)
                     .setCpuList(cpuList)
+                    .setNodesPerProcess(nodesPerProcess)
                     .setPartitionable(isPartitionable);
             Optional.ofNullable(nodeCapacityBytes).ifPresent(options::setNodeCapacityBytes);
             settings.forEach(options::putSetting);
@@ -221,22 +228,16 @@ public final class ClusterCommand {
 
     /** Returns the manifest without its token, and with the names of the running processes. */
     private static ObjectNode describeCluster(LocalCluster cluster) {
-        ClusterManifest manifest = cluster.getManifest();
-        ObjectNode document = Json.MAPPER.valueToTree(manifest);
+        ObjectNode document = Json.MAPPER.valueToTree(cluster.getManifest());
         document.remove("admin_token");
-        return document.put("dir", cluster.getDirectory().toString())
-                .putPOJO(
-                        "running",
-                        manifest.listProcesses().stream()
-                                .map(ProcessEntry::name)
-                                .filter(name -> cluster.findProcess(name).isPresent())
-                                .toList());
+        return document.put("dir", cluster.getDirectory().toString()).putPOJO("running", cluster.listRunningNames());
     }
 
     private static String formatProcesses(LocalCluster cluster) {
         Table table = new Table("NAME", "RACK", "PID", "URL");
+        List<String> runningNames = cluster.listRunningNames();
         for (ProcessEntry entry : cluster.getManifest().listProcesses()) {
-            String pid = cluster.findProcess(entry.name()).isPresent() ? String.valueOf(entry.pid()) : "stopped";
+            String pid = runningNames.contains(entry.name()) ? String.valueOf(entry.pid()) : "stopped";
             switch (entry) {
                 case ProcessEntry.Ledger member -> table.addRow(member.name(), "-", pid, member.adminUrl());
                 case ProcessEntry.Node node -> table.addRow(node.name(), node.rack(), pid, node.httpUrl());
