@@ -77,7 +77,7 @@ public final class LedgerProcess implements AutoCloseable {
                 new AdminContext(member, coordinatorLoop, coordinator.getAdmin(), adminClient, credentials != null);
         adminApi = addResource(new AdminApi(context, authorizer));
 
-        member.start();
+        member.loadLog();
         coordinatorLoop.execute(coordinator::start);
         addResource(RpcServer.start(
                 raftLoop, config.createServerConfig(address.raftPort()), member.createCallHandler(raftLoop)));
@@ -87,6 +87,7 @@ public final class LedgerProcess implements AutoCloseable {
                 credentials == null ? null : credentials.getHttpsContext(),
                 HttpLimits.DEFAULTS,
                 List.of(new HttpServer.Worker(adminLoop.getNettyLoop(), adminApi.getRouter()))));
+        member.start();
         LOG.info(
                 "ledger member {} is listening, raftId={}",
                 address,

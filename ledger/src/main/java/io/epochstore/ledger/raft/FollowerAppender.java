@@ -176,7 +176,9 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private IOException reportHigherTerm(long followerTerm) {
-        onFollowerTerm(followerTerm);
+        // This takes the server's lock, which a leader that steps down holds for up to 5 s while it waits for this
+        // thread.
+        Thread.startVirtualThread(() -> onFollowerTerm(followerTerm));
         return new IOException("the follower has another leader in term=" + followerTerm);
     }
 }

@@ -46,9 +46,12 @@ public final class RaftMember implements Closeable {
         void terminate(@Nullable String cause);
     }
 
+    /** A barrier that was requested from the leader of {@code term}. */
+    private record RemoteBarrier(long term, CompletableFuture<EntryId> entry) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(12);
 
     private final Host host;
@@ -64,6 +67,7 @@ public final class RaftMember implements Closeable {
     private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-member-", 1).daemon().factory());
+    private volatile @Nullable RemoteBarrier remoteBarrier;
 
     /**
      * Creates a member, which does nothing until {@link #start}.
@@ -92,9 +96,13 @@ public final class RaftMember implements Closeable {
         supervisor = new RatisSupervisor(replica, client);
     }
 
-    /** Loads the log and begins the admission. The Raft port must serve {@link #createCallHandler} next. */
-    public void start() throws IOException {
+    /** Loads the snapshot and the log. Called before the Raft port opens. */
+    public void loadLog() throws IOException {
         replica.start();
+    }
+
+    /** Begins the admission. Called once the Raft port serves {@link #createCallHandler}. */
+    public void start() {
         startTask(this::superviseRatis);
         startTask(() -> {
             admission.admitMember();
@@ -199,6 +207,12 @@ public final class RaftMember implements Closeable {
     private void acceptApplied(AppliedState applied, @Nullable Transition transition) {
         log.deliverEntry(host.getLogListener(), applied, transition);
         rpc.announceCommit();
+        RemoteBarrier barrier = remoteBarrier;
+        if (barrier != null && barrier.term() < applied.entry().term()) {
+            // The former leader may be paused. Readers retry with the new one now, not after the call's timeout.
+            barrier.entry().completeExceptionally(new IOException("the leader has changed"));
+            remoteBarrier = null;
+        }
     }
 
     private MemberReply handleCall(MemberRequest request) throws IOException, MembershipException {
@@ -232,13 +246,17 @@ public final class RaftMember implements Closeable {
     }
 
     private CompletableFuture<EntryId> commitLeaderBarrier() {
+        long term = replica.getTerm();
         Voter leader = replica.findLeader();
         if (leader == null || leader.equals(replica.getSelf())) {
             return localBarriers.commitBarrier();
         }
         MemberRequest request = new MemberRequest.CommitBarrier();
-        return client.startCall(leader.address(), Lane.INTERACTIVE, request, MemberReply.Barrier.class, BARRIER_TIMEOUT)
+        CompletableFuture<EntryId> entry = client.startCall(
+                        leader.address(), Lane.INTERACTIVE, request, MemberReply.Barrier.class, BARRIER_TIMEOUT)
                 .thenApply(MemberReply.Barrier::entry);
+        remoteBarrier = new RemoteBarrier(term, entry);
+        return entry;
     }
 
     /** Copies the history that a snapshot skipped. Returns false if a member that may have more does not answer. */
