@@ -190,7 +190,7 @@ final class StoreBenchmark {
             load.startOpenLoop(500);
             long startNanos = System.nanoTime();
             double seconds = 0;
-            for (long lastBytes = -1; getSecondsSince(startNanos) < seconds + 2; Thread.sleep(100)) {
+            for (long lastBytes = -1; getSecondsSince(startNanos) < seconds + 5; Thread.sleep(100)) {
                 long reclaimableBytes = fixture.getStatus().reclaimableBytes();
                 seconds = reclaimableBytes == lastBytes ? seconds : getSecondsSince(startNanos);
                 lastBytes = reclaimableBytes;

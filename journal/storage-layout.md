@@ -1,0 +1,67 @@
+# Storage layout
+
+## Problem
+
+A node takes up to 25,000 durable appends/s of mean 3 KB, holds 15 million blobs in at most 64 bytes of memory each, and
+must serve 10 s after a crash. It also keeps a digest log per partition, whose positions peers use as cursors.
+
+All times below come from `StoreBenchmark` on a 32-vCPU guest that other work kept at a load average of 20 to 100.
+docs/storage.md has the current figures. Options without numbers were rejected on paper and not built.
+
+## Blobs
+
+| Option | Verdict |
+|---|---|
+| A file per blob | An inode, an fsync and a directory sync per 3 KB. |
+| A log per partition | A node has 200 to 4,000 partitions, so a batch would sync nearly one file per blob. |
+| Segments shared by all partitions, a file per blob above 1 MiB | Chosen: one write and one sync per batch. Releases cost more; see space-reclamation.md. |
+
+A large blob's file name holds its whole index entry. A reference record in a segment would need two ordered syncs per
+commit, and a sweep for orphans.
+
+Large writes start the writeback of each 512 KiB with `sync_file_range`, so that the device works while the next part is
+copied. 1 MiB appends reached 92% to 114% of `dd` with direct I/O. The call's own share of that was not measured.
+
+Segments grow as they are written, so each `fdatasync` also commits the file system's metadata. Writing zeros ahead would
+avoid that, and double the bytes written. It is the first thing to try for the append p99, which missed 25 ms with 12 stores
+on the loaded machine: 45 ms at best at 10,000 appends/s each. At a tenth of that rate it was 86 ms (load average 80), so
+most of it is contention from other work. It needs measuring on a quiet machine.
+
+## Index
+
+| Option | Bytes per blob |
+|---|---|
+| Open addressing with 48-byte slots, and a separate log of 4-byte references | 68 to 132, by the table's load (computed) |
+| The log is the entry array, and the table has 4-byte slots | 58.4 (measured at 15 million) |
+
+The table is rebuilt from the log, so growth is incremental without any migration state. Doubling would peak at 64 bytes
+while both tables exist, in all partitions at once; growing by half peaks at 61. Pages of one size avoid both the copying
+and the fragmentation of growing thousands of arrays.
+
+| Recovery of 15 million blobs, cold cache | Seconds (load average) |
+|---|---|
+| One thread | 12.8 (25), 13.1 (57) |
+| Partitions built in parallel | 9.5 (90) |
+
+The profile of the first had 80% of its samples in building the partitions, mostly at memory accesses. Reading the summaries
+is still serial.
+
+## Reads
+
+`mmap` would save a system call, but a page fault blocks the loop, and Java cannot test for residency without a race.
+`preadv2(RWF_NOWAIT)` fails instead. A hot read of mean 3 KB took 2.9 µs with its allocation, checksum and the benchmark's
+comparison, against an aim of 1 to 2. With readahead off, a miss reads 6.8 KB: the pages that the record touches.
+
+## Cursors and lost blobs
+
+A cursor must not survive a blob that it passed. Handling each kind of damage separately would miss some, so the checkpoint
+stores one hash of each partition's sequences, and recovery compares it.
+
+The first version only dropped the node's own cursors on a mismatch. The crash model then failed at seed 445 with damage
+enabled: after a restart, a blob was listed behind a position that a peer already held. Two faults can do that, if one hides a
+record and a later scan finds it again. A mismatch now also renews the partition's log positions.
+`DamageTest.renewsPositionsWhenLostRecordReappears` has the case. After the fix, 15,000 seeds passed with damage and 15,000
+without.
+
+The checkpoint is two files that are overwritten in turn. A temporary file and a rename would need free space just when a
+full disk must record a release, and would leave one copy.
