@@ -88,9 +88,10 @@ public final class StorageNode implements RequestHandler {
 
         var directory = new LedgerDirectory(config.ledgerSeeds());
         persister = new ViewPersister(context, directory);
-        registrar = new Registrar(context, config, directory, message -> fatalErrorHandler.accept(message));
         mapWatcher = new MapWatcher(context, directory);
         majorityCheck = new MajorityCheck(context, directory, mapWatcher);
+        registrar =
+                new Registrar(context, config, directory, majorityCheck, message -> fatalErrorHandler.accept(message));
         heartbeats = new HeartbeatSender(context, directory, mapWatcher, majorityCheck, new HeartbeatSource());
         view.addListener(map -> heartbeats.sendSoon());
 

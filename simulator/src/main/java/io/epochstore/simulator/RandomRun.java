@@ -61,7 +61,7 @@ final class RandomRun {
     }
 
     private void runPhases() {
- Duration faultPhase = Duration.ofSeconds(environment.pickElement(FAULT_PHASE_SECONDS));
+        Duration faultPhase = Duration.ofSeconds(environment.pickElement(FAULT_PHASE_SECONDS));
         workload.start();
         workload.startBurst(12, 200);
         repeatRandomly(environment.pickElement(List.of(1500, 4000, 8000)), this::injectFault);

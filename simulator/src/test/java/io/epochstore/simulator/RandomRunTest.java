@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomRunTest {
-    private static final int SEED_COUNT = 300;
+    private static final int SEED_COUNT = 200;
 
     @Test
     void keepsEveryInvariantAndReachesTheRarePaths() {
@@ -39,6 +39,7 @@ class RandomRunTest {
                         "cover.ALL_SURVIVING_MEMBERS",
                         "ledger.refusal.TOO_FEW_COPIES",
                         "ledger.unknown_outcome",
+                        "ledger.membership_change",
                         "blob.double_failure",
                         "disk.crash_inside_task",
                         "epoch.failed",

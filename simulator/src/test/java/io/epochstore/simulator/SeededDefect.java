@@ -1,9 +1,14 @@
 package io.epochstore.simulator;
 
+import java.util.Optional;
+
 /** Mistakes that an implementation of the protocol could plausibly make. The simulator must notice each. */
 enum SeededDefect {
     NO_FENCE("node.replica.WriteHandler", "if (epoch < view.getReportedEpoch())", "if (false)"),
-    ACKNOWLEDGMENT_BEFORE_FSYNC("node.replica.WriteHandler", "int pendingCount = 2;", "int pendingCount = 1;"),
+    ACKNOWLEDGMENT_BEFORE_FSYNC(
+            "node.replica.WriteHandler",
+            "majorityCheck.awaitMajority(acknowledgment);",
+            "majorityCheck.awaitMajority(ok -> { acknowledgment.complete(ok); acknowledgment.countCompletion(); });"),
     NO_FSYNC("store.ActiveSegment", "file.write(position, parts); file.sync();", "file.write(position, parts);"),
     NO_MAJORITY_CHECK(
             "node.replica.WriteHandler",
@@ -46,6 +51,23 @@ enum SeededDefect {
         this.className = className;
         this.original = original;
         this.replacement = replacement;
+    }
+
+    /** Returns the counterexample that exposes a defect for which random runs may need many seeds. */
+    Optional<String> findScheduleName() {
+        return Optional.ofNullable(
+                switch (this) {
+                    case NOT_FOUND_FROM_STALE_MAP -> "two old members answer a reader on the old map";
+                    case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes fail";
+                    case SETTLING_FROM_ONE_SOURCE ->
+                        "maintenance with one live copy after a substitute gets an old disk";
+                    case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
+                    case RELEASE_WITHOUT_CONFIRMATION ->
+                        "a former member holds the third copy of a blob that was saved after it left";
+                    case NO_REPLACEMENT_GATE -> "two replacements that no old member has adopted";
+                    case SAFE_TO_STOP_WITH_ONE_COPY -> "only one member syncs after a maintenance request";
+                    default -> null;
+                });
     }
 
     SourcePatch getPatch() {

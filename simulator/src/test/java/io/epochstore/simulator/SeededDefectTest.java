@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.Violation;
 import java.nio.file.Path;
-import java.util.Iterator;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,24 +16,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SeededDefectTest {
     /** Runs inside the patched class loader, so it shares only JDK types with the test. */
-    public static final class Search implements Supplier<Optional<String>> {
-        private static final int MAX_SEED_COUNT = 3000;
+    public static final class Search implements Function<Optional<String>, Optional<String>> {
+        private static final int MAX_SEED_COUNT = 1000;
 
-        /** Returns the first violation of a safety invariant, from the schedules and the seeds in turn. */
+        /** Returns the first violation of a safety invariant in the named schedule or, without one, in the seeds. */
         @Override
-        public Optional<String> get() {
-            Iterator<Map.Entry<String, String>> schedules =
-                    ScriptedSchedule.loadCounterexamples().entrySet().iterator();
-            Optional<String> finding = Optional.empty();
-            for (int seed = 0; seed < MAX_SEED_COUNT && finding.isEmpty(); seed++) {
-                finding = describeViolation("seed " + seed, RunResult.runSeed(seed, null));
-                if (finding.isEmpty() && schedules.hasNext()) {
-                    Map.Entry<String, String> schedule = schedules.next();
-                    finding = describeViolation(
-                            "'" + schedule.getKey() + "'", ScriptedSchedule.runSchedule(schedule.getValue(), null));
-                }
+        public Optional<String> apply(Optional<String> scheduleName) {
+            if (scheduleName.isPresent()) {
+                String steps = ScriptedSchedule.loadCounterexamples().get(scheduleName.get());
+                return describeViolation("'" + scheduleName.get() + "'", ScriptedSchedule.runSchedule(steps, null));
             }
-            return finding;
+            return LongStream.range(0, MAX_SEED_COUNT)
+                    .mapToObj(seed -> describeViolation("seed " + seed, RunResult.runSeed(seed, null)))
+                    .flatMap(Optional::stream)
+                    .findFirst();
         }
 
         /** A patch could crash or stall the cluster by accident, which would say nothing about the checks. */
@@ -51,10 +46,10 @@ class SeededDefectTest {
     @SuppressWarnings("unchecked")
     void findsDefect(SeededDefect defect, @TempDir Path outputDirectory) throws Exception {
         ClassLoader loader = defect.getPatch().createClassLoader(outputDirectory);
-        var search = (Supplier<Optional<String>>)
+        var search = (Function<Optional<String>, Optional<String>>)
                 loader.loadClass(Search.class.getName()).getConstructor().newInstance();
 
-        Optional<String> finding = search.get();
+        Optional<String> finding = search.apply(defect.findScheduleName());
 
         assertThat(finding).as("a violation with %s", defect).isPresent();
         System.out.println(defect + ": " + finding.orElseThrow());

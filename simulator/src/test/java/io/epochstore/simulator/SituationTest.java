@@ -10,6 +10,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
@@ -140,11 +141,14 @@ class SituationTest {
         runFor(Duration.ofSeconds(3));
         ClusterMap map = cluster.getMap();
         Digest digest = Stream.generate(() -> environment.createBlob(16))
-                .filter(candidate -> !map.getAssignment(map.getPartition(candidate)).deferredNodeIds().isEmpty())
+                .filter(candidate -> !map.getAssignment(map.getPartition(candidate))
+                        .deferredNodeIds()
+                        .isEmpty())
                 .findFirst()
                 .orElseThrow();
         int partition = map.getPartition(digest);
-        StorageMachine substitute = cluster.getMachine(map.getAssignment(partition).deferredNodeIds().getFirst());
+        StorageMachine substitute = cluster.getMachine(
+                map.getAssignment(partition).deferredNodeIds().getFirst());
 
         substitute.setDiskLatency(4500, 4500);
         waitForResult((Consumer<PutResult> callback) -> client.putBlob(digest, callback));
@@ -181,6 +185,23 @@ class SituationTest {
                 "A is a full holder again",
                 TIMEOUT,
                 () -> victim.getStore().getStatus().blobCount() > 0);
+    }
+
+    @Test
+    void startingNodeRegistersWithLeaderThatJoinedAfterItsStart() {
+        Runnable permitRegistration =
+                environment.addFilter((_, _, message) -> message instanceof LedgerRequest.Register);
+        victim.stop(StorageMachine.StopKind.KILL);
+        victim.start();
+        runFor(Duration.ofSeconds(1));
+        cluster.log.replaceMember(cluster.log.findLeader());
+        runFor(Duration.ofSeconds(3));
+        while (!cluster.log.listMembers().getLast().equals(cluster.log.findLeader())) {
+            cluster.log.electLeader();
+        }
+
+        permitRegistration.run();
+        simulation.waitUntil("A has registered", TIMEOUT, () -> victim.getNode().getReportedEpoch() > 0);
     }
 
     @Test

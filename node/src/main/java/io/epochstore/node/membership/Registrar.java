@@ -28,6 +28,7 @@ public final class Registrar {
     private final NodeContext context;
     private final NodeConfig config;
     private final LedgerDirectory directory;
+    private final MajorityCheck majorityCheck;
     private final Consumer<String> fatalErrorHandler;
 
     /** The start ID that awaits a reply, or null. */
@@ -36,10 +37,15 @@ public final class Registrar {
     private String lastProblem = "";
 
     public Registrar(
-            NodeContext context, NodeConfig config, LedgerDirectory directory, Consumer<String> fatalErrorHandler) {
+            NodeContext context,
+            NodeConfig config,
+            LedgerDirectory directory,
+            MajorityCheck majorityCheck,
+            Consumer<String> fatalErrorHandler) {
         this.context = context;
         this.config = config;
         this.directory = directory;
+        this.majorityCheck = majorityCheck;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -120,6 +126,8 @@ public final class Registrar {
             LOG.info("not registered yet, retrying: {}", problem);
             lastProblem = problem;
         }
+        // The leader may be a new member, and a node that is not registered sends no heartbeat that would reveal it.
+        majorityCheck.refresh();
         context.loop()
                 .schedule(
                         RETRY_NANOS / 2 + context.loop().getRandom().nextLong(RETRY_NANOS),

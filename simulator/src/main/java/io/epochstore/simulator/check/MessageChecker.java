@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Checks what storage nodes say, whether or not the message arrives: acknowledgments, reads and reported epochs. */
 final class MessageChecker implements NetworkObserver, ClusterListener {
@@ -87,14 +88,17 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         Invariant.FENCE.require(
                 nextAdoption == null || nextAdoption.getValue() >= receiveNanos,
                 () -> "%s accepted a write of epoch=%d after it had left that epoch".formatted(machine, epoch));
-        List<Endpoint> members = cluster.log.listEndpoints();
-        long answerCount = members.stream()
-                .filter(member ->
-                        probeNanos.getOrDefault(new Link(machine.getName(), member.name()), -1L) >= receiveNanos)
-                .count();
+        Predicate<Endpoint> hasAnswered =
+                member -> probeNanos.getOrDefault(new Link(machine.getName(), member.name()), -1L) >= receiveNanos;
         Invariant.MAJORITY_CHECK.require(
-                2 * answerCount > members.size(),
-                () -> "%s acknowledged a write after answerCount=%d ledger members".formatted(machine, answerCount));
+                cluster.log.listMembershipsSince(receiveNanos).stream()
+                        .anyMatch(membership -> membership.isMajority(hasAnswered)),
+                () -> "%s acknowledged a write with answers only from %s"
+                        .formatted(
+                                machine,
+                                cluster.log.listEndpoints().stream()
+                                        .filter(hasAnswered)
+                                        .toList()));
         checkAcknowledgment(machine, digest, epoch, receiveNanos);
     }
 

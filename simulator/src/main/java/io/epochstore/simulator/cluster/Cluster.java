@@ -48,7 +48,8 @@ public final class Cluster {
         String name = Character.toString('A' + index);
         NodeProfile profile =
                 new NodeProfile(createEndpoint(name), "", "rack" + index % shape.rackCount(), name, 1L << 30);
-        StorageMachine machine = new StorageMachine(this, new NodeConfig(CLUSTER_ID, profile, log.listEndpoints()));
+        StorageMachine machine = new StorageMachine(
+                this, new NodeConfig(CLUSTER_ID, profile, log.getMembership().voters()));
         machines.put(name, machine);
         machine.start();
         return machine;

@@ -30,6 +30,10 @@ public final class LedgerMember {
     private final CoordinatorConfig config;
     private @Nullable MemberProcess process;
     private long wallClockOffsetMillis;
+    private boolean isDiscarded;
+
+    /** The highest committed index that was ever in this member's log. It decides the membership that it reports. */
+    private int membershipIndex;
 
     LedgerMember(Environment environment, OrderedLog log, Endpoint endpoint, CoordinatorConfig config) {
         this.environment = environment;
@@ -60,14 +64,16 @@ public final class LedgerMember {
 
     /** Starts with an empty directory or an old snapshot, and has caught up once a leader has sent it the rest. */
     public void start() {
-        if (process == null) {
+        if (process == null && !isDiscarded) {
             environment.trace(() -> "start " + this);
             process = new MemberProcess();
         }
     }
 
+    /** A member that has been replaced stays stopped. */
     public void stop() {
         if (process != null) {
+            isDiscarded = !log.isMember(this);
             environment.trace(() -> "stop " + this);
             process.loop.kill();
             process = null;
@@ -110,6 +116,7 @@ public final class LedgerMember {
     void setLastLogIndex(int logIndex) {
         if (process != null) {
             process.lastLogIndex = logIndex;
+            membershipIndex = Math.min(logIndex, log.getCommitIndex());
         }
     }
 
@@ -121,7 +128,7 @@ public final class LedgerMember {
         MemberProcess receiver = Objects.requireNonNull(process);
         if (!equals(leader)) {
             receiver.isLeading = false;
-            receiver.lastLogIndex = commitIndex;
+            setLastLogIndex(commitIndex);
         }
         receiver.loop.schedule(delayNanos, () -> receiver.applyEntries(commitIndex, leader));
     }
@@ -156,7 +163,13 @@ public final class LedgerMember {
         public LogStatus getStatus() {
             boolean isLeader = isLeading && LedgerMember.this.equals(knownLeader) && appliedIndex >= termStartIndex;
             String leaderName = knownLeader == null ? null : knownLeader.endpoint.name();
-            return new LogStatus(endpoint.name(), leaderName, isLeader, isCaughtUp, lastLogIndex, log.getMembership());
+            return new LogStatus(
+                    endpoint.name(),
+                    leaderName,
+                    isLeader,
+                    isCaughtUp,
+                    lastLogIndex,
+                    log.getMembershipAt(membershipIndex));
         }
 
         @Override

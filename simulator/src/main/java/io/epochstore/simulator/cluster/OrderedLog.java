@@ -11,12 +11,16 @@ import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +34,26 @@ public final class OrderedLog {
     record Proposal(byte[] command, Consumer<Transition> commitListener) {}
 
     /** A committed entry. */
-    record Entry(byte[] command, Transition transition) {}
+    record Entry(byte[] command, Transition transition, long commitNanos) {}
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final double ELECTION_PROBABILITY_PER_TICK = 0.25;
+
+    /** An election, a step down and the end of a joint change each wait for a random number of ticks. */
+    private static final double ACTION_PROBABILITY_PER_TICK = 0.25;
 
     private final Environment environment;
     private final List<ClusterListener> listeners;
     private final List<LedgerMember> members = new ArrayList<>();
-    private final LedgerMembership membership;
+    private final CoordinatorConfig config;
+
+    /** Each membership, by the index of the entry that introduced it. */
+    private final NavigableMap<Integer, LedgerMembership> memberships = new TreeMap<>();
+
     private final List<Entry> entries = new ArrayList<>();
-    private final List<ClusterMap> maps = new ArrayList<>(List.of(LedgerState.EMPTY.map()));
-    private final List<Long> commitNanos = new ArrayList<>(List.of(0L));
+
+    /** The entry that made each epoch. */
+    private final List<Entry> epochEntries = new ArrayList<>();
+
     private final Deque<Proposal> proposals = new ArrayDeque<>();
     private UnaryOperator<Command> commandFilter = UnaryOperator.identity();
     private @Nullable LedgerMember leader;
@@ -49,12 +61,12 @@ public final class OrderedLog {
     OrderedLog(Environment environment, ClusterShape shape, List<ClusterListener> listeners) {
         this.environment = environment;
         this.listeners = listeners;
-        CoordinatorConfig config = new CoordinatorConfig(Cluster.CLUSTER_ID, shape.partitionBits(), shape.settings());
-        for (int index = 1; index <= shape.memberCount(); index++) {
-            members.add(new LedgerMember(environment, this, Cluster.createEndpoint("ledger" + index), config));
-        }
-        membership = new LedgerMembership(
-                1, members.stream().map(LedgerMember::getEndpoint).toList(), List.of());
+        config = new CoordinatorConfig(Cluster.CLUSTER_ID, shape.partitionBits(), shape.settings());
+        List<Endpoint> voters = Stream.generate(this::addMember)
+                .limit(shape.memberCount())
+                .map(LedgerMember::getEndpoint)
+                .toList();
+        memberships.put(0, new LedgerMembership(1, voters, List.of()));
     }
 
     public void start() {
@@ -63,12 +75,40 @@ public final class OrderedLog {
         runTick();
     }
 
+    /** Returns the members, and those that were replaced and may still run. */
     public List<LedgerMember> listMembers() {
         return Collections.unmodifiableList(members);
     }
 
     public List<Endpoint> listEndpoints() {
-        return membership.voters();
+        return members.stream().map(LedgerMember::getEndpoint).toList();
+    }
+
+    public LedgerMembership getMembership() {
+        return memberships.lastEntry().getValue();
+    }
+
+    /** Returns the memberships that have been in effect at some time since {@code startNanos}. */
+    public Collection<LedgerMembership> listMembershipsSince(long startNanos) {
+        int firstIndex = memberships.lastKey();
+        while (firstIndex > 0 && getEntry(firstIndex).commitNanos() >= startNanos) {
+            firstIndex = memberships.lowerKey(firstIndex);
+        }
+        return memberships.tailMap(firstIndex).values();
+    }
+
+    /** Begins a joint change that replaces {@code old} by a new member, if the ledger can commit one now. */
+    public void replaceMember(LedgerMember old) {
+        LedgerMembership membership = getMembership();
+        List<Endpoint> voters = new ArrayList<>(membership.voters());
+        // A node with an empty disk knows only its seeds, so one of the first members stays.
+        boolean keepsSeed = members.size() < 2 * voters.size() - 1;
+        if (keepsSeed && isLeaderWorking() && membership.oldVoters().isEmpty() && voters.remove(old.getEndpoint())) {
+            LedgerMember added = addMember();
+            added.start();
+            voters.add(added.getEndpoint());
+            commitMembership(new LedgerMembership(membership.version() + 1, List.copyOf(voters), membership.voters()));
+        }
     }
 
     public @Nullable LedgerMember findLeader() {
@@ -81,11 +121,11 @@ public final class OrderedLog {
     }
 
     public ClusterMap getMapAt(long epoch) {
-        return maps.get(Math.toIntExact(epoch));
+        return epochEntries.get(Math.toIntExact(epoch - 1)).transition.state().map();
     }
 
     public long getCommitNanos(long epoch) {
-        return commitNanos.get(Math.toIntExact(epoch));
+        return epochEntries.get(Math.toIntExact(epoch - 1)).commitNanos;
     }
 
     /** Rewrites the leader's commands before they are appended, so that a scenario can make the decisions. */
@@ -126,8 +166,14 @@ public final class OrderedLog {
         return entries.size();
     }
 
-    LedgerMembership getMembership() {
-        return membership;
+    LedgerMembership getMembershipAt(int logIndex) {
+        return memberships.floorEntry(logIndex).getValue();
+    }
+
+    boolean isMember(LedgerMember member) {
+        LedgerMembership membership = getMembership();
+        return membership.voters().contains(member.getEndpoint())
+                || membership.oldVoters().contains(member.getEndpoint());
     }
 
     Entry getEntry(int logIndex) {
@@ -148,18 +194,38 @@ public final class OrderedLog {
         }
     }
 
+    private LedgerMember addMember() {
+        members.add(
+                new LedgerMember(environment, this, Cluster.createEndpoint("ledger" + (members.size() + 1)), config));
+        return members.getLast();
+    }
+
+    private void commitMembership(LedgerMembership next) {
+        if (leader != null && reachesMajority(leader, next)) {
+            environment.trace(() -> "commit " + next);
+            environment.countPath("ledger.membership_change");
+            commitEntry(LedgerFormat.encodeCommand(new Command.Barrier()));
+            memberships.put(entries.size(), next);
+            acknowledgeEntries(leader);
+        }
+    }
+
     private void runTick() {
         environment.scheduler.schedule(TICK_NANOS, this::runTick);
         if (isLeaderWorking()) {
             while (!proposals.isEmpty()) {
                 commitNextProposal();
             }
-        } else if (environment.drawChance(ELECTION_PROBABILITY_PER_TICK)) {
+            LedgerMembership membership = getMembership();
+            if (!membership.oldVoters().isEmpty() && environment.drawChance(ACTION_PROBABILITY_PER_TICK)) {
+                commitMembership(new LedgerMembership(membership.version() + 1, membership.voters(), List.of()));
+            }
+        } else if (environment.drawChance(ACTION_PROBABILITY_PER_TICK)) {
             electLeader();
         }
         for (LedgerMember member : members) {
             boolean isUnsupported = member.isLeading() && !(member.equals(leader) && hasQuorum(member));
-            if (isUnsupported && environment.drawChance(ELECTION_PROBABILITY_PER_TICK)) {
+            if (isUnsupported && environment.drawChance(ACTION_PROBABILITY_PER_TICK)) {
                 member.stepDown();
             }
         }
@@ -184,11 +250,15 @@ public final class OrderedLog {
     /** Puts the entries in the logs of a bare majority, which is the worst case for a reader of log indexes. */
     private void acknowledgeEntries(LedgerMember sender) {
         List<LedgerMember> followers = members.stream()
-                .filter(member -> !member.equals(sender) && isLinked(sender, member))
+                .filter(member -> !member.equals(sender) && isMember(member) && isLinked(sender, member))
                 .toList();
-        environment
-                .pickElements(followers, members.size() / 2)
-                .forEach(member -> member.setLastLogIndex(entries.size()));
+        List<Endpoint> holders = new ArrayList<>(List.of(sender.getEndpoint()));
+        for (LedgerMember follower : environment.pickElements(followers, followers.size())) {
+            if (!getMembership().isMajority(holders::contains)) {
+                holders.add(follower.getEndpoint());
+                follower.setLastLogIndex(entries.size());
+            }
+        }
         sender.setLastLogIndex(entries.size() + proposals.size());
     }
 
@@ -197,7 +267,7 @@ public final class OrderedLog {
             return;
         }
         for (LedgerMember member : members) {
-            if (isLinked(leader, member) && member.isBehind(entries.size(), leader)) {
+            if (member.isBehind(entries.size(), leader) && isMember(member) && isLinked(leader, member)) {
                 member.deliverEntries(
                         entries.size(), leader, member.equals(leader) ? 0 : environment.drawNanos(0.2, 80));
             }
@@ -208,21 +278,26 @@ public final class OrderedLog {
         LedgerState oldState = getState();
         Command command = LedgerFormat.decodeCommand(encodedCommand);
         Transition transition = StateMachine.applyCommand(oldState, command);
-        entries.add(new Entry(encodedCommand, transition));
+        entries.add(new Entry(encodedCommand, transition, environment.readNanos()));
         if (transition.delta() != null) {
-            maps.add(transition.state().map());
-            commitNanos.add(environment.readNanos());
+            epochEntries.add(entries.getLast());
         }
         listeners.forEach(listener -> listener.observeCommit(oldState, command, transition));
         return transition;
     }
 
     private boolean hasQuorum(LedgerMember candidate) {
-        int linkedCount = 0;
+        return isMember(candidate) && reachesMajority(candidate, getMembership());
+    }
+
+    private boolean reachesMajority(LedgerMember sender, LedgerMembership membership) {
+        List<Endpoint> linked = new ArrayList<>();
         for (LedgerMember member : members) {
-            linkedCount += isLinked(candidate, member) ? 1 : 0;
+            if (isLinked(sender, member)) {
+                linked.add(member.getEndpoint());
+            }
         }
-        return 2 * linkedCount > members.size();
+        return membership.isMajority(linked::contains);
     }
 
     private boolean isLinked(LedgerMember member, LedgerMember other) {

@@ -1,7 +1,7 @@
 package io.epochstore.simulator.cluster;
 
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeConfig;
 import io.epochstore.node.StorageNode;
@@ -311,7 +311,8 @@ public final class StorageMachine {
         environment.countPath("node.refused_after_retirement");
         stop(StopKind.KILL);
         if (Objects.requireNonNull(cluster.getMap().findNode(getName())).state() != NodeState.RETIRED) {
-            // The name has joined again, and got its retired directory back. The refusal tells the operator to erase it.
+            // The name has joined again, and got its retired directory back. The refusal tells the operator to erase
+            // it.
             wipeDisk();
         }
     }

@@ -96,6 +96,7 @@ public final class FaultInjector {
                 killMembers(environment.pickElements(cluster.log.listMembers(), environment.random.nextInt(2, 6)));
             case PAUSE_LEDGER_LEADER -> pauseMember(pickMember());
             case ELECTION -> runOnce(cluster.log::electLeader);
+            case REPLACE_LEDGER_MEMBER -> runOnce(() -> cluster.log.replaceMember(pickMember()));
             case EMPTY_DISK -> restartAfter(victim, victim::wipeDisk);
             case OLD_DISK -> restartAfter(victim, victim::restoreBackup);
             case DESTROY_MACHINE -> runOnce(victim::destroy);
