@@ -16,6 +16,7 @@ public abstract class SupervisedCommand implements Callable<Integer> {
             names = {"-h", "--help"},
             usageHelp = true,
             description = "Show this help.")
+    @SuppressWarnings("UnusedVariable") // picocli prints the help by itself.
     private boolean isHelpRequested;
 
     /** Does the command's work, and returns its exit code. */
