@@ -50,6 +50,12 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
     private final Map<RaftPeerId, Voter> votersById = new ConcurrentHashMap<>();
     private final Set<FollowerAppender> runningAppenders = ConcurrentHashMap.newKeySet();
 
+    /**
+     * Held until a leader's entries are durable. Given an append with the first index of one in progress, as a retry or a
+     * new leader sends it, Ratis acknowledges all of the second append and stores none of it.
+     */
+    private final Object logWriteLock = new Object();
+
     RatisRpc(Voter self, MemberClient client, VotingGate gate) {
         this.self = self;
         this.client = client;
@@ -71,12 +77,19 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
             case APPEND_ENTRIES -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.message());
                 gate.checkLeader(request.getLeaderTerm());
-                yield server.appendEntries(request);
+                if (request.getEntriesCount() == 0) {
+                    yield server.appendEntries(request);
+                }
+                synchronized (logWriteLock) {
+                    yield server.appendEntries(request);
+                }
             }
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.message());
                 gate.checkLeader(request.getLeaderTerm());
-                yield server.installSnapshot(request);
+                synchronized (logWriteLock) {
+                    yield server.installSnapshot(request);
+                }
             }
         };
         return reply.toByteArray();

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstore.core.runtime.Lane;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -37,6 +39,32 @@ class FollowerAppenderTest {
 
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> heartbeatCount.get() >= 5);
             assertThat(write).as("a write that only heartbeats have followed").isNotDone();
+        }
+    }
+
+    /** Ratis by itself answers an append whose first index is already being written with that earlier write's result. */
+    @Test
+    void storesAllOfALongerRetryOfAnAppendInProgress(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
+            CompletableFuture<Void> flush = group.stallFollowerDisks();
+            AtomicInteger appendCount = new AtomicInteger();
+            AtomicBoolean isHeartbeatDropped = new AtomicBoolean();
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME)
+                    && target.equals("b")
+                    && (lane == Lane.BULK ? appendCount.incrementAndGet() <= 2 : !isHeartbeatDropped.getAndSet(false)));
+            CompletableFuture<RaftClientReply> first = group.submitRequest(0, RaftClientRequest.writeRequestType());
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getNextIndex() == 2);
+            CompletableFuture<RaftClientReply> second = group.submitRequest(0, RaftClientRequest.writeRequestType());
+
+            // A lost heartbeat makes the leader abandon its append, and send both entries.
+            isHeartbeatDropped.set(true);
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> appendCount.get() == 2);
+            assertThat(first).failsWithin(Duration.ofMillis(200));
+            flush.complete(null);
+
+            long committedIndex = second.get().getLogIndex();
+            assertThat(group.getLog(1).getFlushIndex()).isEqualTo(committedIndex);
         }
     }
 }

@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.TimeDuration;
 
@@ -51,6 +52,7 @@ final class InMemoryGroup implements AutoCloseable {
     private final Map<String, RequestHandler> handlers = new ConcurrentHashMap<>();
     private final List<RaftServer> servers = new ArrayList<>();
     private final NettyEventLoop loop = new NettyEventLoop("in-memory-group", Throwable::printStackTrace);
+    private volatile CompletableFuture<Void> followerFlush = CompletableFuture.completedFuture(null);
     private volatile CallFilter filter = (sender, target, lane) -> sender.equals(FIRST_NAME);
 
     InMemoryGroup(Path directory) throws IOException {
@@ -63,6 +65,16 @@ final class InMemoryGroup implements AutoCloseable {
 
     void setFilter(CallFilter newFilter) {
         filter = newFilter;
+    }
+
+    /** Holds the followers' log flushes until the returned future is completed. */
+    CompletableFuture<Void> stallFollowerDisks() {
+        followerFlush = new CompletableFuture<>();
+        return followerFlush;
+    }
+
+    RaftLog getLog(int serverIndex) throws IOException {
+        return servers.get(serverIndex).getDivision(groupId).getRaftLog();
     }
 
     boolean isLeader(int serverIndex) throws IOException {
@@ -83,6 +95,7 @@ final class InMemoryGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        followerFlush.complete(null);
         for (RaftServer server : servers) {
             server.close();
         }
@@ -117,6 +130,13 @@ final class InMemoryGroup implements AutoCloseable {
                 .setProperties(properties)
                 .setParameters(RatisRpcType.createParameters(rpc))
                 .setStateMachine(new BaseStateMachine() {
+                    @Override
+                    public CompletableFuture<Void> flush(long logIndex) {
+                        return voter.name().equals(FIRST_NAME)
+                                ? CompletableFuture.completedFuture(null)
+                                : followerFlush;
+                    }
+
                     @Override
                     public CompletableFuture<Message> query(Message request) {
                         return CompletableFuture.completedFuture(Message.valueOf(
