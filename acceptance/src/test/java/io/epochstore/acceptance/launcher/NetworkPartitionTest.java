@@ -7,12 +7,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OperationFailedException;
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.NetworkPartition;
 import io.epochstore.launcher.admin.AdminClient;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -45,6 +49,34 @@ class NetworkPartitionTest {
                 "ledger-3 to rejoin",
                 ClusterFixture.TIMEOUT,
                 () -> !minorityMember.getStatus().stale());
+    }
+
+    @Test
+    void oneWayPartitionKeepsTheOppositeRequests() {
+        assumeTrue(NetworkPartition.isSupported(), "partitions need root and nftables");
+        LocalCluster cluster = fixture.startCluster(
+                ClusterFixture.createOptions().setNodeCount(3).setPartitionable(true));
+        Digest digest = fixture.getClient().put(new byte[] {1}).digest();
+        AdminClient admin = cluster.getAdminClient();
+        BooleanSupplier doesLedgerReachNode =
+                () -> admin.locateBlob(digest).holders().contains("node-3");
+        admin.waitUntil("node-3 to hold the blob", ClusterFixture.TIMEOUT, doesLedgerReachNode);
+
+        try (var _ = cluster.partitionNetwork(List.of("node-3"), List.of(), NetworkPartition.Direction.TO_GROUP)) {
+            assertThat(doesLedgerReachNode.getAsBoolean()).isFalse();
+            admin.updateSettings(Map.of("repair_delay", "11m"));
+            long epoch = admin.getStatus().epoch();
+            admin.waitUntil(
+                    "a heartbeat of node-3 with epoch " + epoch,
+                    ClusterFixture.TIMEOUT,
+                    () -> Objects.requireNonNullElse(
+                                    admin.findNode("node-3").orElseThrow().lastHeartbeatEpoch(), 0L)
+                            >= epoch);
+        }
+
+        try (var _ = cluster.partitionNetwork(List.of("node-3"), List.of(), NetworkPartition.Direction.FROM_GROUP)) {
+            admin.waitUntil("node-3 to answer the ledger", ClusterFixture.TIMEOUT, doesLedgerReachNode);
+        }
     }
 
     private NodeHealth getHealth(String name) {
