@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -88,11 +87,10 @@ final class LedgerMetrics {
     }
 
     private void addClusterSeries() {
-        addSeries(
-                "cluster.epoch",
-                "The epoch; absent until this member has caught up.",
-                sample -> Optional.ofNullable(sample.cluster().epoch()).stream()
-                        .map(epoch -> MultiGauge.Row.of(Tags.empty(), epoch)));
+        addSeries("cluster.epoch", "The epoch; absent until this member has caught up.", sample -> {
+            Long epoch = sample.cluster().epoch();
+            return epoch == null ? Stream.empty() : Stream.of(MultiGauge.Row.of(Tags.empty(), epoch));
+        });
         addGauge(
                 "cluster.unsettled.partitions",
                 "Partitions with a previous replica set.",
