@@ -23,3 +23,17 @@ The table has the `owner` flag and belongs to an `nft` child: a killed test cann
 A JVM opens jars lazily, so replacing them breaks a running cluster long after the build. `bin/epochstore` builds a copy
 of the sources into a directory named by their fingerprint, under a file lock, and deletes an old build only when no
 process has it open.
+
+## Start-up time of short commands
+
+`status` on a local cluster, three alternating runs on 32 cores that other work kept at a load average near 60, so the
+CPU time says more than the wall time.
+
+| | Wall time (s) | CPU time (s) |
+|---|---|---|
+| Plain JVM, only the named command's parser built | 1.4 to 2.3 | 2.7 to 2.8 |
+| `bin/epochstore`: ahead-of-time cache, C1 only | 0.9 to 1.1 | 1.4 to 1.6 |
+
+In an earlier series at a load average near 80, the cache alone took the CPU time from 3.7 to 4.2 s down to 2.3 to 2.8 s.
+It gains less than expected: the class log shows that picocli's classes still load from their jar, and that Jackson spins
+method handles at run time. `put` and `get` keep C2, because SHA-256 needs its intrinsic.
