@@ -147,6 +147,7 @@ final class ScriptedSchedule {
             case "fail" -> List.of(NodeHealth.DOWN, NodeHealth.FAILED).forEach(health -> changeHealth(machine, health));
             case "maintain" -> submitOperation(OperationType.MAINTENANCE, arguments);
             case "retire" -> submitOperation(OperationType.RETIRE, arguments);
+            case "declare" -> submitOperation(OperationType.DECLARE_LOSS, arguments);
             case "move" -> applyMove(Move.Kind.REBALANCE, machine, cluster.getMachine(object));
             case "substitute" -> {
                 applyMove(Move.Kind.SUBSTITUTE, machine, cluster.getMachine(object));
@@ -240,10 +241,12 @@ final class ScriptedSchedule {
                 new Command.ChangeHealth(0, health, new TreeMap<>(Map.of(node.id(), node.incarnation())), "scripted"));
     }
 
-    /** Submits with evidence that every node responds and has space, so that only the map can refuse the request. */
+    /** Submits with evidence that every node that is up responds and has space, so that only the map can refuse the request. */
     private void submitOperation(OperationType type, List<String> names) {
-        AdmissionEvidence evidence =
-                new AdmissionEvidence(mapNodeIds(NodeInfo::incarnation), new TreeMap<>(), List.of());
+        AdmissionEvidence evidence = new AdmissionEvidence(
+                mapNodeIds(node -> node.health() == NodeHealth.UP ? node.incarnation() : 0),
+                new TreeMap<>(),
+                List.of());
         OperationRequest request = new OperationRequest(type, names, List.of(), "simulator", "", null, null);
         cluster.log.injectCommand(new Command.SubmitOperation(0, request, evidence));
     }
@@ -269,12 +272,18 @@ final class ScriptedSchedule {
                 .map(machine -> machine.getNode().getReportedEpoch())
                 .filter(epoch -> epoch > 0)
                 .distinct()
-                .forEach(epoch -> {
-                    Client reader = new Client(cluster, simulation.checkers, "reader" + readerCount++);
-                    reader.adoptMap(cluster.log.getMapAt(epoch));
-                    blobs.values().forEach(digest -> reader.getBlob(digest, _ -> {}));
-                });
+                .forEach(epoch -> blobs.values().forEach(digest -> startRead(epoch, digest)));
         environment.scheduler.runFor(REQUEST_TIME);
+    }
+
+    /** The reader reaches no holder of the blob, which is the case in which a wrong "not found" shows. */
+    private void startRead(long epoch, Digest digest) {
+        Client reader = new Client(cluster, simulation.checkers, "reader" + readerCount++);
+        reader.adoptMap(cluster.log.getMapAt(epoch));
+        cluster.listMachines().stream()
+                .filter(machine -> machine.holdsCopy(digest))
+                .forEach(holder -> environment.network.blockLink(reader.getEndpoint(), holder.getEndpoint()));
+        reader.getBlob(digest, _ -> {});
     }
 
     private NodeInfo getNode(StorageMachine machine) {

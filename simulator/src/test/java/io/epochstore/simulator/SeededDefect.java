@@ -59,8 +59,7 @@ enum SeededDefect {
                 switch (this) {
                     case NOT_FOUND_FROM_STALE_MAP -> "two old members answer a reader on the old map";
                     case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes fail";
-                    case SETTLING_FROM_ONE_SOURCE ->
-                        "maintenance with one live copy after a substitute gets an old disk";
+                    case SETTLING_FROM_ONE_SOURCE -> "a new member pulls only from the member that did not acknowledge";
                     case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
                     case RELEASE_WITHOUT_CONFIRMATION ->
                         "a former member holds the third copy of a blob that was saved after it left";

@@ -11,6 +11,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
@@ -202,6 +203,32 @@ class SituationTest {
 
         permitRegistration.run();
         simulation.waitUntil("A has registered", TIMEOUT, () -> victim.getNode().getReportedEpoch() > 0);
+    }
+
+    @Test
+    void startingNodeGetsItsMapWhenTheLeaderThatRegisteredItFallsBehind() {
+        runFor(Duration.ofSeconds(3));
+        LedgerMember leader = cluster.log.findLeader();
+        long oldEpoch = cluster.getMap().epoch();
+        Runnable permitMaps = environment.addFilter((_, _, message) -> message instanceof Response.MapUpdate);
+        cluster.listMachines().forEach(machine -> machine.stop(StorageMachine.StopKind.KILL));
+        cluster.listMachines().forEach(StorageMachine::start);
+        runFor(Duration.ofSeconds(3));
+
+        // A member that has restarted from an empty directory, and that the others cannot reach, answers like this.
+        leader.stop();
+        environment
+                .network
+                .attach(leader.getEndpoint(), environment.scheduler.createLoop())
+                .setRequestHandler(
+                        (_, responder) -> responder.accept(new Response.MapUpdate(0, new byte[0], List.of())));
+        permitMaps.run();
+
+        simulation.waitUntil(
+                "every node has registered",
+                TIMEOUT,
+                () -> cluster.listMachines().stream()
+                        .allMatch(machine -> machine.getNode().getReportedEpoch() > oldEpoch));
     }
 
     @Test

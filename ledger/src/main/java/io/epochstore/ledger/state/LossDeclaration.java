@@ -81,11 +81,17 @@ final class LossDeclaration {
                 : set;
     }
 
-    /** No member of a gate whose nodes are all gone can open it, and none can mislead a reader. */
+    /**
+     * No member of a gate whose nodes are all gone can open it, and none can mislead a reader. A member that is up has
+     * lost only its data: it still answers readers, and opens the gate itself.
+     */
     private static void openGateIfGone(Draft draft, int partition, Set<Integer> nodeIds) {
         PartitionRecord record = draft.getPartitionRecord(partition);
         ReplicaSet gate = record.gate();
-        if (gate != null && nodeIds.containsAll(gate.listNodeIds())) {
+        if (gate != null
+                && gate.listNodeIds().stream()
+                        .allMatch(
+                                id -> nodeIds.contains(id) && draft.getNode(id).health() != NodeHealth.UP)) {
             draft.putPartitionRecord(partition, record.withGate(null));
         }
     }

@@ -23,6 +23,7 @@ public final class Registrar {
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REREGISTER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeContext context;
@@ -55,6 +56,12 @@ public final class Registrar {
                 LOG.warn("epoch={} does not name this process's incarnation; registering again", map.epoch());
                 context.view().clearRegistration();
                 context.loop().schedule(REREGISTER_DELAY_NANOS, this::beginRegistration);
+            }
+        });
+        // Until it is registered, the node sends no heartbeats, which otherwise reveal new members and epochs.
+        context.loop().scheduleRepeating(PROBE_INTERVAL_NANOS, () -> {
+            if (!context.view().isRegistered()) {
+                majorityCheck.refresh();
             }
         });
         beginRegistration();
@@ -126,8 +133,6 @@ public final class Registrar {
             LOG.info("not registered yet, retrying: {}", problem);
             lastProblem = problem;
         }
-        // The leader may be a new member, and a node that is not registered sends no heartbeat that would reveal it.
-        majorityCheck.refresh();
         context.loop()
                 .schedule(
                         RETRY_NANOS / 2 + context.loop().getRandom().nextLong(RETRY_NANOS),
