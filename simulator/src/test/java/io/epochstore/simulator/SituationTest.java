@@ -16,6 +16,9 @@ import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.coordinator.AdminResult;
+import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.OperationType;
 import io.epochstore.ledger.view.OperationView;
@@ -29,6 +32,7 @@ import io.epochstore.simulator.driver.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -229,6 +233,29 @@ class SituationTest {
                 TIMEOUT,
                 () -> cluster.listMachines().stream()
                         .allMatch(machine -> machine.getNode().getReportedEpoch() > oldEpoch));
+    }
+
+    @Test
+    void blobThatIsWrittenAgainAfterItsDeclaredLossIsCopiedLikeAnyOther() {
+        List<Digest> lost = Stream.generate(() -> environment.createBlob(16))
+                .limit(BLOB_COUNT)
+                .toList();
+        cluster.log.injectCommand(new Command.SubmitOperation(
+                0,
+                new OperationRequest(OperationType.DECLARE_LOSS, List.of(), lost, "test", "", null, null),
+                new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), lost)));
+        assertThat(cluster.getMap().lostDigests()).isEqualTo(lost);
+        for (Digest digest : lost) {
+            waitForResult((Consumer<PutResult> callback) -> client.putBlob(digest, callback));
+        }
+
+        submitOperation(OperationType.DRAIN);
+        waitForState(NodeState.DRAINED);
+
+        assertThat(lost)
+                .allSatisfy(digest -> assertThat(others)
+                        .filteredOn(machine -> machine.holdsCopy(digest))
+                        .hasSize(3));
     }
 
     @Test

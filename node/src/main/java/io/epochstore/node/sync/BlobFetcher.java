@@ -70,12 +70,16 @@ public final class BlobFetcher {
         long nowNanos = context.loop().readNanos();
         unavailableSinceNanos
                 .entrySet()
-                .removeIf(
-                        entry -> nowNanos - entry.getValue() > UNAVAILABLE_EXPIRY_NANOS || !isLacking(entry.getKey()));
+                .removeIf(entry -> nowNanos - entry.getValue() > UNAVAILABLE_EXPIRY_NANOS
+                        || !isLacking(entry.getKey())
+                        || isDeclaredLost(entry.getKey()));
         return List.copyOf(unavailableSinceNanos.keySet());
     }
 
-    /** Returns the entries of which this node has no durable, intact copy, apart from declared losses. */
+    /**
+     * Returns the entries of which this node has no durable, intact copy. A declared loss is no exception, since a client
+     * may have written the blob again. It stops blocking sync once the sources have discarded their damaged copies.
+     */
     List<LogPage.Entry> listLacking(List<LogPage.Entry> entries) {
         List<LogPage.Entry> lacking = new ArrayList<>();
         for (LogPage.Entry entry : entries) {
@@ -87,8 +91,11 @@ public final class BlobFetcher {
     }
 
     private boolean isLacking(Digest digest) {
-        return context.store().getCopyState(digest) != CopyState.DURABLE
-                && !context.view().getMap().lostDigests().contains(digest);
+        return context.store().getCopyState(digest) != CopyState.DURABLE;
+    }
+
+    private boolean isDeclaredLost(Digest digest) {
+        return context.view().getMap().lostDigests().contains(digest);
     }
 
     /**
@@ -216,9 +223,12 @@ public final class BlobFetcher {
             for (LogPage.Entry entry : lacking) {
                 boolean hasRoom = unavailableSinceNanos.size() < MAX_UNAVAILABLE_DIGESTS
                         || unavailableSinceNanos.containsKey(entry.digest());
-                if (!hasInconclusiveSource
-                        && hasRoom
-                        && context.store().getCopyState(entry.digest()) != CopyState.PENDING) {
+                if (hasInconclusiveSource || context.store().getCopyState(entry.digest()) == CopyState.PENDING) {
+                    continue;
+                }
+                if (isDeclaredLost(entry.digest())) {
+                    context.store().discardDamagedCopy(entry.digest());
+                } else if (hasRoom) {
                     unavailableSinceNanos.put(entry.digest(), context.loop().readNanos());
                 }
             }

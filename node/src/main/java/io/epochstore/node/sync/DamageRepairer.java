@@ -32,7 +32,9 @@ public final class DamageRepairer {
             ClusterMap map = context.view().getMap();
             Map<Integer, List<LogPage.Entry>> copiesByPartition = new TreeMap<>();
             for (LogPage.Entry copy : context.store().listDamagedCopies(MAX_COPIES_PER_PASS)) {
-                if (map.lostDigests().contains(copy.digest())) {
+                // An unnamed node fetches nothing. A named one discards the copy once no source has the blob.
+                if (!context.view().isNamedBy(map.getPartition(copy.digest()))
+                        && map.lostDigests().contains(copy.digest())) {
                     context.store().discardDamagedCopy(copy.digest());
                 } else {
                     copiesByPartition
