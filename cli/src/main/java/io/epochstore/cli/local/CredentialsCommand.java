@@ -8,6 +8,7 @@ import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.credentials.CredentialsDirectory;
 import io.epochstore.net.security.Role;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -18,28 +19,28 @@ import picocli.CommandLine.Parameters;
 /** Generates and rotates a cluster's secrets. It prints their paths, never their content. */
 @Command(name = "credentials", description = "Generate a cluster's certificates and tokens, and rotate tokens.")
 public final class CredentialsCommand {
-    private static final String HOST_DESCRIPTION =
-            "The names and addresses that HTTPS clients use; *.DOMAIN is permitted.";
     private static final String ROLE_DESCRIPTION = "read, write, admin-read or admin.";
 
     @Mixin
     final Output output = new Output();
 
+    static final class HostOption {
+        @Option(
+                names = "--host",
+                paramLabel = "HOST",
+                required = true,
+                split = Parsers.COMMA,
+                splitSynopsisLabel = ",",
+                description = "The names and addresses that HTTPS clients use; *.DOMAIN is permitted.")
+        List<String> hosts = new ArrayList<>();
+    }
+
     @Command(
             name = "create",
             description = "Create the CA, a server certificate, the gossip key and a token for each role.")
-    void createCredentials(
-            @Parameters(paramLabel = "DIR") Path directory,
-            @Option(
-                            names = "--host",
-                            paramLabel = "HOST",
-                            required = true,
-                            split = Parsers.COMMA,
-                            splitSynopsisLabel = ",",
-                            description = HOST_DESCRIPTION)
-                    List<String> hosts) {
+    void createCredentials(@Parameters(paramLabel = "DIR") Path directory, @Mixin HostOption hostOption) {
         CredentialsDirectory credentials = new CredentialsDirectory(directory);
-        credentials.createCertificates(hosts);
+        credentials.createCertificates(hostOption.hosts);
         credentials.createTokens();
         printPath(
                 "server_dir",
@@ -50,21 +51,14 @@ public final class CredentialsCommand {
     @Command(name = "issue", description = "Write another server directory, with its own key and certificate.")
     void issueCertificate(
             @Parameters(paramLabel = "DIR") Path directory,
-            @Option(
-                            names = "--host",
-                            paramLabel = "HOST",
-                            required = true,
-                            split = Parsers.COMMA,
-                            splitSynopsisLabel = ",",
-                            description = HOST_DESCRIPTION)
-                    List<String> hosts,
+            @Mixin HostOption hostOption,
             @Option(
                             names = {"-o", "--output"},
                             paramLabel = "OUTPUT_DIR",
                             required = true,
                             description = "The new directory.")
                     Path outputDirectory) {
-        new CredentialsDirectory(directory).issueServerDirectory(hosts, outputDirectory);
+        new CredentialsDirectory(directory).issueServerDirectory(hostOption.hosts, outputDirectory);
         printPath("server_dir", outputDirectory, "Copy %s to those hosts.");
     }
 
