@@ -10,12 +10,6 @@ import java.util.List;
 
 /** Finds new homes for the slots of draining and lost nodes, and gives slots back to the nodes that have returned. */
 final class Relocation {
-    /**
-     * One greedy pass leaves an imbalance that costs extra copies to correct, because its last slots may not suit the
-     * least loaded nodes. Trial passes correct it before any data moves (journal/planner.md).
-     */
-    private static final int TRIAL_PASSES = 3;
-
     /** A slot whose home is leaving. */
     private record Vacancy(int partition, int slot, int oldHomeId) {}
 
@@ -46,9 +40,7 @@ final class Relocation {
                 }
             }
         }
-        for (int pass = 0; pass < TRIAL_PASSES; pass++) {
-            vacancies.forEach(this::assignSuccessor);
-        }
+        // After the restores, or the nodes that have returned would look empty and attract these slots.
         vacancies.forEach(this::evacuateSlot);
         return hasRelocations;
     }
@@ -67,30 +59,20 @@ final class Relocation {
     }
 
     private void evacuateSlot(Vacancy vacancy) {
-        int newHomeId = assignSuccessor(vacancy);
+        int partition = vacancy.partition();
+        int slot = vacancy.slot();
+        int otherId = selector.selectHome(partition, slot);
+        int newHomeId = prefersSubstitute(partition, slot, otherId) ? layout.getMemberId(partition, slot) : otherId;
         if (newHomeId == NO_NODE) {
             return;
         }
         hasRelocations = true;
         LedgerState state = layout.getState();
         if (state.isLost(state.map().getNode(vacancy.oldHomeId()))) {
-            plan.addMove(Move.Kind.EVACUATE, vacancy.partition(), vacancy.slot(), newHomeId);
+            plan.addMove(Move.Kind.EVACUATE, partition, slot, newHomeId);
         } else {
-            plan.addMoveInWave(Move.Kind.EVACUATE, vacancy.partition(), vacancy.slot(), newHomeId);
+            plan.addMoveInWave(Move.Kind.EVACUATE, partition, slot, newHomeId);
         }
-    }
-
-    /** Withdraws the choice of an earlier pass and chooses again, in the layout only. */
-    private int assignSuccessor(Vacancy vacancy) {
-        int partition = vacancy.partition();
-        int slot = vacancy.slot();
-        layout.setHome(partition, slot, vacancy.oldHomeId());
-        int otherId = selector.selectHome(partition, slot);
-        int successorId = prefersSubstitute(partition, slot, otherId) ? layout.getMemberId(partition, slot) : otherId;
-        if (successorId != NO_NODE) {
-            layout.setHome(partition, slot, successorId);
-        }
-        return successorId;
     }
 
     /** The slot's substitute has the recent writes and needs no replacement, so it wins unless it is a worse home. */
