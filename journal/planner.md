@@ -1,0 +1,45 @@
+# The planner
+
+## Problem
+
+Drains, adds, repairs and maintenance overlap, are cancelled half-way and outlive leaders. Each must move close to the
+minimum, and `resume` must give a node its own partitions back.
+
+## A stored plan, or none
+
+A list of moves stored with each operation was rejected on paper and not built: every failure or second operation
+invalidates part of it, and each pair of operation types needs a merge rule. Instead the state keeps a home and an origin
+per slot, and the planner derives the next moves from node states. Moves that wait for a wave or a gate are counted in the
+loads without being ordered, so a slow node keeps its share. The price is a pass over all partitions per plan: 14 ms of CPU
+when idle at 65,536 partitions and 1,000 nodes, off the event loop.
+
+A node that goes `DOWN` takes two epochs, one that supersedes its sets and one with the substitutes. One epoch would have
+put the choice of nodes into the state machine, where it would delay every member's log.
+
+## Movement
+
+Copies made, divided by the slots that had to change; 12 nodes in 4 racks, 200 seeds, mean and maximum. The trial passes
+chose every evacuation target three more times before ordering any move, and are in commit 593caa4. That column also has
+the rule that an overloaded substitute is not promoted, which was kept.
+
+| Case | Partitions | One greedy pass | With trial passes |
+|---|---|---|---|
+| Drain 2 | 256 | 1.010, 1.078 | 1.008, 1.070 |
+| Drain 2 | 1,024 | 1.001, 1.022 | 1.001, 1.016 |
+| Retire a dead node | 256 | 1.000, 1.016 | 1.000, 1.000 |
+| Add 3 | both | 1.000, 1.000 | 1.000, 1.000 |
+
+The passes were removed: the gain is at most 0.3% on average, and 200 seeds of `PlannerPropertyTest` pass without them.
+
+They came from a wrong guess. The property test first took the sum of the nodes' load rises as the minimum, 12 of 200 seeds
+exceeded 1.1 times that (1.25 at worst), and greedy choice looked like the cause. Racks were: when a rack's share rises by
+more than the vacated slots that lack that rack, other slots have to move as well. With that term in the lower bound, all
+200 seeds pass. For the same reason, a drain followed by `resume` restores the placement exactly only if the drain needed
+no rebalancing.
+
+One of those seeds left a node 7% from its target, because rack constraints ruled out every direct move from a node above
+its target to one below. The balancer now falls back on other nodes' tolerance when nothing else is in progress.
+
+## Not built
+
+A copyset-limited variant. Every choice of a node minimizes `Topology.computePenalty` first, so it would be a term there.
