@@ -1,0 +1,41 @@
+# What the simulator found
+
+Seeds name runs of the code of that day, and mean nothing for later code. Each bug has a scenario, which failed before its
+fix.
+
+## Bugs
+
+| # | Effect | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1 | **Data loss.** A blob that was uploaded again after `declare_loss` of its digest was never backfilled, and its holders could release it. Seed 31,253, `SYNCED_EPOCH`. | Sync and the release confirmation counted a declared digest as present, for ever. The seed's client happened to retry a write just after the declaration. | Nodes fetch a declared digest like any other. It stops blocking sync because its holders discard their damaged copies, and they do so only when no source has the blob. | `SituationTest.blobThatIsWrittenAgainAfterItsDeclaredLossIsCopiedLikeAnyOther` |
+| 2 | A second replacement passed the P4 gate, so three nodes on an old map could have given a false "not found". Seed 9,689, `REPLACEMENT_GATE`. | A declaration that named all three members opened the gate, also if one was `UP` with an empty disk and still answering readers. | It opens the gate only if none is `UP`. | `counterexamples.txt`: "a loss is declared for a whole gate of which one member is up" |
+| 3 | A starting node never registered. Seed 30, `LIVENESS`, as soon as the simulator replaced ledger members. | It learned the ledger's membership once, and then only through heartbeats, which an unregistered node does not send. A new member became the leader meanwhile. | See 4. | `SituationTest.startingNodeRegistersWithLeaderThatJoinedAfterItsStart` |
+| 4 | A node with a committed registration never got its map. Seed 11,172, `LIVENESS`. | It kept polling the leader that had registered it, which had fallen behind and still answered. | The first fix of 3 refreshed the membership after each failed registration, and missed that both bugs have one cause: an unregistered node had no periodic contact with the ledger. It now probes every second. | `SituationTest.startingNodeGetsItsMapWhenTheLeaderThatRegisteredItFallsBehind` |
+| 5 | A former substitute kept its copies until the next epoch, which in a quiet cluster never comes. Seed 11,502, `LIVENESS`. | The release scan ran while the partition's only blobs awaited a slow fsync, and the store lists only durable ones. | The scan waits for pending writes. | `SituationTest.substituteReleasesBlobWhoseFsyncOutlastsItsSet` |
+
+All five are outside what the protocol's model covers: declared digests, three lost members, the ledger's membership and
+the store's listing. The model's counterexamples found nothing in the code.
+
+## Limits that it showed
+
+- A flipped bit in the only copy of a write that was never saved keeps the partition from settling, until an operator
+  declares the digest lost or a client uploads it (seeds 2,634 and 4,057). No node can tell such a write from a saved blob
+  whose other copy is gone. The health check `BLOBS_UNAVAILABLE` names the digest.
+- After fix 2, a declaration for three members that are all silent still opens their gate; otherwise the partition could
+  never be written again. If all three are in fact alive on the old map, a client that reaches only them can get "not
+  found" for a later blob.
+
+## False alarms
+
+- A node was refused for ever after it had rejoined under its name and then got its retired directory back. The refusal is
+  right, and the simulated operator now erases the directory as the message says.
+- The audit began while a node was unregistered or its disk was stalled. Convergence now includes both.
+
+## What made the checks sharper
+
+- Three seeded defects were at first caught only by luck of timing, or only after 771 seeds (release without
+  confirmation). Each now has a schedule of its own, and scripted readers reach no holder of the blob.
+- Checking synced epochs against the disks catches a defect in sync at once, without the further faults that would turn it
+  into a wrong read. It caught 4 of the 17 seeded defects, and bug 1.
+- A profile of a run is flat: no method has more than 6% of the samples. A fault phase of 6 to 24 s instead of a fixed
+  20 s cut a seed from 28,000 steps to 18,000.
