@@ -1,0 +1,1 @@
+"""Checks Epochstore's promises through its documented interfaces only; see docs/black-box-check.md."""

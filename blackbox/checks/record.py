@@ -1,0 +1,77 @@
+"""The merged events of a run, indexed for the checks."""
+
+import bisect
+import collections
+import itertools
+import math
+
+from blackbox.events import OK, Kind
+
+DECISION_TYPES = ("add", "resume", "cancel", "maintenance", "drain", "retire")
+
+
+def find_last_decisions(history):
+    """Returns for each node the last entry of `history` in which an operator changed its state."""
+    return {name: entry for entry in history if entry["type"] in DECISION_TYPES for name in entry["nodes"]}
+
+
+class EpochTimeline:
+    """The highest epoch that a set of events had reported by each time."""
+
+    def __init__(self, events):
+        ordered = sorted(events, key=lambda event: event.end)
+        self._end_times = [event.end for event in ordered]
+        self._max_epochs = list(itertools.accumulate((event.epoch for event in ordered), max))
+
+    def get_max_epoch(self, time):
+        index = bisect.bisect_left(self._end_times, time)
+        return self._max_epochs[index - 1] if index else 0
+
+
+class Record:
+    """`clock_error_seconds` bounds the difference between the clocks of any two recorders."""
+
+    def __init__(self, events, clock_error_seconds=0.0):
+        self.clock_error_seconds = clock_error_seconds
+        self._events_by_kind = collections.defaultdict(list)
+        self.epoch_reports = collections.defaultdict(list)
+        for event in events:
+            self._events_by_kind[event.kind].append(event)
+            if event.epoch is not None:
+                self.epoch_reports[event.target].append(event)
+        self.cluster_timeline = EpochTimeline(itertools.chain(*self.epoch_reports.values()))
+        self.acknowledgments = {}
+        for event in sorted(self.select(Kind.WRITE, Kind.FIND_MISSING), key=lambda event: event.end):
+            if event.outcome == OK:
+                self.acknowledgments.setdefault(event.digest, event)
+
+    def select(self, *kinds):
+        return [event for kind in kinds for event in self._events_by_kind[kind]]
+
+    def is_saved_before(self, event):
+        """Returns whether the blob of `event` was acknowledged before `event` began."""
+        acknowledgment = self.acknowledgments.get(event.digest)
+        if acknowledgment is None:
+            return False
+        margin = 0 if acknowledgment.recorder == event.recorder else self.clock_error_seconds
+        return acknowledgment.end + margin < event.start
+
+    def find_faults(self, event):
+        """Returns the faults that may overlap `event`. A fault lasts until its targets have recovered."""
+        start, end = event.start - self.clock_error_seconds, event.end + self.clock_error_seconds
+        return [fault for fault in self._events_by_kind[Kind.FAULT] if fault.start <= end and start <= fault.end]
+
+    def exclude_retired_targets(self, events):
+        """Drops the requests to a node that end after the request which retired it began, since that node exits."""
+        request_times = {}
+        for event in self.select(Kind.OPERATION):
+            request_times.setdefault(event.details["request"]["reason"], event.start)
+        retire_times = {
+            name: request_times.get(entry["reason"], -math.inf)
+            for name, entry in find_last_decisions(self.get_final_history()).items()
+            if entry["type"] == "retire"
+        }
+        return [event for event in events if event.end < retire_times.get(event.target, math.inf)]
+
+    def get_final_history(self):
+        return max((event.details["entries"] for event in self.select(Kind.FINAL_HISTORY)), key=len, default=[])

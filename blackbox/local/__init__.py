@@ -1,0 +1,1 @@
+"""Runs on one machine, where the check starts the cluster and injects the faults itself."""

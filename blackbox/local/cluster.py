@@ -1,0 +1,74 @@
+"""A cluster of `epochstore cluster start`, controlled through the command line, cluster.json and signals."""
+
+import contextlib
+import json
+import os
+import pathlib
+import signal
+import subprocess
+
+from blackbox.endpoint import Endpoint
+from blackbox.polling import wait_until
+
+EXIT_TIMEOUT_SECONDS = 60
+START_OPTIONS = ("--partitions", "64", "--heap", "384m", "--set", "down_timeout=3s", "--set", "repair_delay=15s")
+
+
+class LocalCluster:
+    def __init__(self, installation, directory):
+        self.installation = installation
+        self.directory = directory
+
+    def create(self, base_port, *options):
+        self.run_command("start", "--base-port", str(base_port), *START_OPTIONS, *options)
+
+    def run_command(self, *arguments):
+        command = [self.installation / "bin" / "epochstore", "cluster", *arguments, "--dir", self.directory]
+        result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"cluster {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
+
+    def list_members(self):
+        manifest = self._read_manifest()
+        return [Endpoint(row["name"], row["admin_url"], manifest["admin_token"]) for row in manifest["ledger"]]
+
+    def list_nodes(self):
+        return [Endpoint(row["name"], row["http_url"]) for row in self._read_manifest()["nodes"]]
+
+    def list_seeds(self):
+        return [row["rpc_address"] for row in self._read_manifest()["nodes"]]
+
+    def get_endpoint(self, name):
+        return next(endpoint for endpoint in self.list_members() + self.list_nodes() if endpoint.name == name)
+
+    def get_data_directory(self, name):
+        return pathlib.Path(self._get_process(name)["data_dir"])
+
+    def is_running(self, name):
+        """Compares the command line, since the PID of a process that has exited may have been reused."""
+        try:
+            command_line = pathlib.Path(f"/proc/{self._get_process(name).get('pid')}/cmdline").read_bytes()
+        except OSError:
+            return False
+        return os.fsencode(self.directory) in command_line
+
+    def send_signal(self, names, signal_number):
+        for name in filter(self.is_running, names):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._get_process(name)["pid"], signal_number)
+
+    def kill_processes(self, names):
+        self.send_signal(names, signal.SIGKILL)
+        if not wait_until(lambda: not any(map(self.is_running, names)), EXIT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"one of {names} still runs {EXIT_TIMEOUT_SECONDS} s after SIGKILL")
+
+    def kill_all(self):
+        if (self.directory / "cluster.json").exists():
+            self.kill_processes([endpoint.name for endpoint in self.list_members() + self.list_nodes()])
+
+    def _get_process(self, name):
+        manifest = self._read_manifest()
+        return next(row for row in manifest["ledger"] + manifest["nodes"] if row["name"] == name)
+
+    def _read_manifest(self):
+        return json.loads((self.directory / "cluster.json").read_text(encoding="utf-8"))

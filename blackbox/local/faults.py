@@ -1,0 +1,234 @@
+"""The faults and scenarios of a local run. Each stays within the documented failure model, and ends recovered."""
+
+import random
+import shutil
+import signal
+import time
+
+from blackbox.events import OK
+from blackbox.workload.blobs import create_blob
+from blackbox.workload.operators import MIN_NODE_COUNT, select_names
+
+# On both sides of the cluster's down_timeout of 3 s.
+OUTAGE_SECONDS = (0.2, 1, 3, 5)
+# Above the cluster's repair_delay of 15 s.
+LONG_OUTAGE_SECONDS = 20
+BACKUP_AGE_SECONDS = 3
+SLOW_REPAIR_RATE = "64KiB"
+FILLER_BLOB_SIZE = 2 << 20
+
+
+def kill_node(injector):
+    _kill(injector, "kill_node", [_choose_node(injector)])
+
+
+def kill_member(injector):
+    _kill(injector, "kill_member", [_choose_member(injector)])
+
+
+def kill_several(injector):
+    names = random.sample(injector.list_node_names(), 2) + random.sample(injector.list_member_names(), 2)
+    _kill(injector, "kill_several", names)
+
+
+def kill_cluster(injector):
+    with injector.recorder.suspend_operators():
+        names = select_names(injector.list_nodes(), "PENDING") + injector.list_node_names()
+        _kill(injector, "kill_cluster", injector.list_member_names() + names)
+
+
+def restart_process(injector):
+    names = [random.choice((_choose_node, _choose_member))(injector)]
+    with injector.record_fault("restart_process", names):
+        injector.restart_processes(names)
+
+
+def pause_node(injector):
+    _pause(injector, "pause_node", _choose_node(injector), random.choice(OUTAGE_SECONDS))
+
+
+def pause_member(injector):
+    _pause(injector, "pause_member", _choose_member(injector), random.choice(OUTAGE_SECONDS))
+
+
+def silence_node(injector):
+    """One replica answers nothing and closes no connection, for longer than repair_delay."""
+    _pause(injector, "silence_node", _choose_node(injector), LONG_OUTAGE_SECONDS)
+
+
+def wipe_node(injector):
+    with injector.take_exclusive_control():
+        _replace_directory(injector, "wipe_node", _choose_node(injector))
+
+
+def wipe_member(injector):
+    _replace_directory(injector, "wipe_member", _choose_member(injector))
+
+
+def restore_node(injector):
+    with injector.take_exclusive_control():
+        _restore_old_copy(injector, "restore_node", _choose_node(injector))
+
+
+def restore_member(injector):
+    _restore_old_copy(injector, "restore_member", _choose_member(injector))
+
+
+def spawn_node(injector):
+    """Supplies a node for the random operators to add, which lets them retire one."""
+    if len(select_names(injector.list_nodes(), "PENDING") + injector.list_node_names()) <= MIN_NODE_COUNT:
+        injector.cluster.run_command("spawn")
+        endpoint = injector.cluster.list_nodes()[-1]
+        injector.expect(f"{endpoint.name} becomes ready", endpoint.is_ready)
+        injector.recorder.start_http_client(endpoint)
+
+
+def interrupt_drain(injector):
+    """Kills the source, a target and the leader in turn, while a drain is cancelled and restarted."""
+    with injector.take_exclusive_control():
+        nodes = [node for node in injector.list_nodes() if node["state"] == "ACTIVE"]
+        source = random.choice(nodes)
+        others = [node for node in nodes if node is not source]
+        target = next((node for node in others if node["rack"] == source["rack"]), others[0])
+        with injector.limit_repair_rate(SLOW_REPAIR_RATE):
+            for get_victim in (lambda: source["name"], lambda: target["name"], injector.get_leader):
+                operation_id = injector.submit_operation("drain", [source["name"]])
+                _kill_and_cancel(injector, get_victim(), operation_id)
+        injector.wait_for_operation(injector.submit_operation("drain", [source["name"]]))
+        _kill_with_safe_node(injector, source["name"])
+
+
+def remove_last_copies(injector):
+    """With repair paused, asks to remove holders of a blob that has 3, then 2 and then 1 live copies."""
+    with injector.take_exclusive_control():
+        blob = create_blob()
+        clients = injector.recorder.http_clients
+        injector.expect("a write succeeds", lambda: random.choice(clients).write_blob(blob) == OK)
+        first, second, third = injector.get_fresh(f"/v1/blobs/{blob.digest}")["current"]
+
+        def submit_unsafe(operation_type, *names):
+            member = random.choice(injector.admin.members)
+            injector.admin.submit_operation(member, operation_type, list(names), is_unsafe=True)
+
+        with injector.record_fault("kill_holders", [first, second]):
+            with injector.limit_repair_rate("0"):
+                submit_unsafe("maintenance", first, second)
+                injector.cluster.kill_processes([first])
+                submit_unsafe("maintenance", second)
+                injector.cluster.kill_processes([second])
+                for operation_type in ("drain", "retire", "maintenance"):
+                    submit_unsafe(operation_type, third)
+            injector.restart_processes([first, second])
+
+
+def restart_ledger_in_maintenance(injector):
+    with injector.take_exclusive_control():
+        name = _choose_node(injector)
+        injector.wait_for_operation(injector.submit_operation("maintenance", [name]))
+        _kill(injector, "kill_ledger_in_maintenance", injector.list_member_names())
+        injector.expect(f"{name} is still in maintenance", lambda: injector.get_state(name) == "MAINTENANCE", 0)
+        _kill_with_safe_node(injector, name)
+
+
+def fill_drain_target(injector):
+    """Writes until the nodes are full while one drains. Needs a small node capacity, and leaves the cluster full."""
+    with injector.take_exclusive_control():
+        name = _choose_node(injector)
+        with injector.record_fault("full_disk", []):
+            with injector.limit_repair_rate(SLOW_REPAIR_RATE):
+                injector.submit_operation("drain", [name])
+                injector.expect("a write fails with NO_SPACE", lambda: _write_filler_blobs(injector))
+            for other_name in injector.list_node_names():
+                injector.admin.submit_operation(injector.admin.members[0], "drain", [other_name])
+            _kill(injector, "kill_node", [name])
+            injector.recorder.stop_workload()
+
+
+def _write_filler_blobs(injector):
+    """Returns whether a write failed with NO_SPACE."""
+    clients = injector.recorder.http_clients
+    return "NO_SPACE" in [client.write_blob(create_blob(FILLER_BLOB_SIZE)) for client in clients]
+
+
+def _choose_node(injector):
+    return random.choice(injector.list_node_names())
+
+
+def _choose_member(injector):
+    return random.choice([injector.get_leader(), *injector.list_member_names()])
+
+
+def _kill(injector, fault_type, names):
+    with injector.record_fault(fault_type, names):
+        injector.cluster.kill_processes(names)
+        time.sleep(random.choice(OUTAGE_SECONDS))
+        injector.restart_processes(names)
+
+
+def _kill_and_cancel(injector, name, operation_id):
+    with injector.record_fault("kill_during_drain", [name]):
+        injector.cluster.kill_processes([name])
+        survivor = next(member for member in injector.admin.members if member.name != name)
+        injector.admin.cancel_operation(survivor, operation_id)
+        injector.restart_processes([name])
+
+
+def _kill_with_safe_node(injector, safe_name):
+    """With a node stopped that is safe to stop, the cluster must still tolerate one crash."""
+    other_name = random.choice([name for name in injector.list_node_names() if name != safe_name])
+    with injector.record_fault("stop_safe_node", [safe_name]):
+        injector.cluster.kill_processes([safe_name])
+        _kill(injector, "kill_node", [other_name])
+        injector.restart_processes([safe_name])
+
+
+def _pause(injector, fault_type, name, duration_seconds):
+    with injector.record_fault(fault_type, [name]):
+        injector.cluster.send_signal([name], signal.SIGSTOP)
+        time.sleep(duration_seconds)
+        injector.cluster.send_signal([name], signal.SIGCONT)
+
+
+def _restore_old_copy(injector, fault_type, name):
+    backup_directory = injector.cluster.directory / "backup"
+    with injector.record_fault("pause_for_copy", [name]):
+        injector.cluster.send_signal([name], signal.SIGSTOP)
+        shutil.copytree(injector.cluster.get_data_directory(name), backup_directory)
+        injector.cluster.send_signal([name], signal.SIGCONT)
+    time.sleep(BACKUP_AGE_SECONDS)
+    _replace_directory(injector, fault_type, name, backup_directory)
+
+
+def _replace_directory(injector, fault_type, name, backup_directory=None):
+    data_directory = injector.cluster.get_data_directory(name)
+    with injector.record_fault(fault_type, [name]):
+        injector.cluster.kill_processes([name])
+        shutil.rmtree(data_directory)
+        if backup_directory:
+            backup_directory.rename(data_directory)
+        injector.restart_processes([name])
+        injector.expect(f"{name} becomes ready", injector.cluster.get_endpoint(name).is_ready)
+        if name not in injector.list_member_names():
+            injector.wait_for_full_redundancy()
+
+
+# The weights of a random run.
+FAULT_WEIGHTS = {
+    kill_node: 8,
+    kill_member: 5,
+    kill_several: 2,
+    kill_cluster: 1,
+    restart_process: 2,
+    pause_node: 10,
+    pause_member: 8,
+    silence_node: 1,
+    wipe_node: 2,
+    wipe_member: 2,
+    restore_node: 2,
+    restore_member: 2,
+    spawn_node: 2,
+    interrupt_drain: 1,
+    remove_last_copies: 1,
+    restart_ledger_in_maintenance: 1,
+}
+FAULTS_BY_NAME = {fault.__name__: fault for fault in (*FAULT_WEIGHTS, fill_drain_target)}

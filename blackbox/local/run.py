@@ -1,0 +1,31 @@
+"""One local run: starts a cluster, injects faults under load, and writes the record."""
+
+import contextlib
+import sys
+import time
+
+from blackbox.events import EventLog
+from blackbox.local.injector import AssertionTimeout, Injector
+from blackbox.workload.recorder import Recorder
+
+SECONDS_BETWEEN_FAULTS = 1
+
+
+def record_local_run(cluster, faults, record_path, request_interval_seconds):
+    """Applies each function in `faults` to the running `cluster`."""
+    with contextlib.closing(EventLog(record_path, "local")) as log:
+        recorder = Recorder(log, cluster.list_members(), request_interval_seconds)
+        try:
+            recorder.start_java_client(cluster.installation, cluster.list_seeds())
+            for endpoint in cluster.list_nodes():
+                recorder.start_http_client(endpoint)
+            recorder.start_operators()
+            injector = Injector(cluster, recorder)
+            with contextlib.suppress(AssertionTimeout):
+                for number, fault in enumerate(faults, 1):
+                    time.sleep(SECONDS_BETWEEN_FAULTS)
+                    print(f"{number}/{len(faults)} {fault.__name__}", file=sys.stderr)
+                    fault(injector)
+        finally:
+            recorder.stop_workload()
+        recorder.record_final_state()
