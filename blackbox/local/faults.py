@@ -15,6 +15,7 @@ OUTAGE_SECONDS = (0.2, 1, 3, 5)
 LONG_OUTAGE_SECONDS = 20
 BACKUP_AGE_SECONDS = 3
 SLOW_REPAIR_RATE = "64KiB"
+PAUSED_REPAIR_RATE = "0"
 FILLER_BLOB_SIZE = 2 << 20
 
 
@@ -111,7 +112,7 @@ def remove_last_copies(injector):
             injector.admin.submit_operation(member, operation_type, list(names), is_unsafe=True)
 
         with injector.record_fault("kill_holders", [first, second]):
-            with injector.limit_repair_rate("0"):
+            with injector.limit_repair_rate(PAUSED_REPAIR_RATE):
                 submit_unsafe("maintenance", first, second)
                 injector.cluster.kill_processes([first])
                 submit_unsafe("maintenance", second)
@@ -131,17 +132,16 @@ def restart_ledger_in_maintenance(injector):
 
 
 def fill_drain_target(injector):
-    """Writes until the nodes are full while one drains. Needs a small node capacity, and leaves the cluster full."""
-    with injector.take_exclusive_control():
-        name = _choose_node(injector)
-        with injector.record_fault("full_disk", []):
-            with injector.limit_repair_rate(SLOW_REPAIR_RATE):
+    """Fills the nodes before a drain can copy. Needs a small node capacity, and ends the workload."""
+    with injector.record_fault("full_disk", []):
+        with injector.take_exclusive_control():
+            name = _choose_node(injector)
+            with injector.limit_repair_rate(PAUSED_REPAIR_RATE):
                 injector.submit_operation("drain", [name])
                 injector.expect("a write fails with NO_SPACE", lambda: _write_filler_blobs(injector))
-            for other_name in injector.list_node_names():
-                injector.admin.submit_operation(injector.admin.members[0], "drain", [other_name])
-            _kill(injector, "kill_node", [name])
-            injector.recorder.stop_workload()
+            injector.admin.submit_operation(injector.admin.members[0], "retire", [name])
+        _pause(injector, "silence_node", name, LONG_OUTAGE_SECONDS)
+        injector.recorder.stop_workload()
 
 
 def _write_filler_blobs(injector):
