@@ -23,7 +23,10 @@ the store's listing. The model's counterexamples found nothing in the code.
   whose other copy is gone. The health check `BLOBS_UNAVAILABLE` names the digest.
 - After fix 2, a declaration for three members that are all silent still opens their gate; otherwise the partition could
   never be written again. If all three are in fact alive on the old map, a client that reaches only them can get "not
-  found" for a later blob.
+  found" for a later blob. Seed 114,904 showed this once the simulated operator also declared partitioned nodes lost. It is
+  not fixed, and the check now excuses readers whose map precedes such a gate. Nothing can fence silent nodes without a
+  clock. Two remedies are untried: a node that knows it is cut off could stop answering "absent", which leaves only the
+  moment after a pause; or every "not found" could read the ledger's epoch, which closes the gap at the cost of a round trip.
 
 ## False alarms
 

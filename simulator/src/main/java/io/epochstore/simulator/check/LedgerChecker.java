@@ -1,5 +1,6 @@
 package io.epochstore.simulator.check;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
@@ -33,6 +34,9 @@ public final class LedgerChecker implements ClusterListener {
     /** For each partition, the set that its last replacement superseded. */
     private final Map<Integer, ReplicaSet> replacedSets = new HashMap<>();
 
+    /** For each partition, the end of the last gate that only a declared loss opened. */
+    private final Map<Integer, Long> bypassedGateEpochs = new HashMap<>();
+
     private final Map<OperationRequest, Long> requestNanos = new HashMap<>();
     private final Set<OperationRequest> acceptedRequests = new HashSet<>();
     private final Set<OperationRequest> refusedRequests = new HashSet<>();
@@ -50,6 +54,14 @@ public final class LedgerChecker implements ClusterListener {
     public void recordRefusal(OperationRequest request) {
         refusedRequests.add(request);
         checkRefusal(request);
+    }
+
+    /**
+     * Whether a map of {@code epoch} precedes a gate that was opened by declaring all of its members lost. If they are
+     * in fact running, they can convince a reader that this map is fresh. The failure model excludes that declaration.
+     */
+    public boolean precedesBypassedGate(Digest digest, long epoch) {
+        return epoch < bypassedGateEpochs.getOrDefault(cluster.getMap().getPartition(digest), 0L);
     }
 
     @Override
@@ -125,16 +137,20 @@ public final class LedgerChecker implements ClusterListener {
         ReplicaSet gate = replacedSets.put(
                 partition, new ReplicaSet(oldSet.nodeId0(), oldSet.nodeId1(), oldSet.nodeId2(), 0, map.epoch(), false));
         Invariant.REPLACEMENT_GATE.require(
-                replacedCount == 1 && (gate == null || isGateOpen(map, gate)),
+                replacedCount == 1 && (gate == null || passGate(map, partition, gate)),
                 () -> "replacedCount=%d after gate=%s in %s"
                         .formatted(replacedCount, gate, Traces.formatAssignment(map, partition)));
     }
 
     /** An operator's declaration opens a gate whose members have all failed. */
-    private boolean isGateOpen(ClusterMap map, ReplicaSet gate) {
+    private boolean passGate(ClusterMap map, int partition, ReplicaSet gate) {
         List<NodeInfo> members = gate.listNodeIds().stream().map(map::getNode).toList();
-        return members.stream().anyMatch(node -> adoptedEpochs.getOrDefault(node.name(), 0L) >= gate.endEpoch())
-                || members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
+        if (members.stream().anyMatch(node -> adoptedEpochs.getOrDefault(node.name(), 0L) >= gate.endEpoch())) {
+            return true;
+        }
+        cluster.environment.countPath("ledger.gate_bypassed");
+        bypassedGateEpochs.put(partition, gate.endEpoch());
+        return members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
     }
 
     private static void checkRemovedNodes(ClusterMap map) {

@@ -9,6 +9,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.simulator.check.Checkers;
+import io.epochstore.simulator.check.LedgerChecker;
 import io.epochstore.simulator.check.SavedBlob;
 import io.epochstore.simulator.check.SavedBlobs;
 import io.epochstore.simulator.check.Traces;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Client {
     private final Environment environment;
     private final SavedBlobs savedBlobs;
+    private final LedgerChecker ledgerChecker;
     private final Endpoint endpoint;
     private final SimulatedLoop loop;
     private final ProtocolClient client;
@@ -35,6 +37,7 @@ public final class Client {
     public Client(Cluster cluster, Checkers checkers, String name) {
         environment = cluster.environment;
         savedBlobs = checkers.savedBlobs();
+        ledgerChecker = checkers.ledger();
         endpoint = Cluster.createEndpoint(name);
         loop = environment.scheduler.createLoop();
         ClientConfig config = new ClientConfig(cluster.listNodeEndpoints());
@@ -114,7 +117,9 @@ public final class Client {
 
     private void checkNotFound(@Nullable SavedBlob savedAtStart) {
         Invariant.NO_FALSE_NOT_FOUND.require(
-                savedAtStart == null || savedBlobs.mayBeNotFound(savedAtStart),
+                savedAtStart == null
+                        || savedBlobs.mayBeNotFound(savedAtStart)
+                        || ledgerChecker.precedesBypassedGate(savedAtStart.getDigest(), client.getEpoch()),
                 () -> "%s at epoch=%d did not find %s".formatted(endpoint.name(), client.getEpoch(), savedAtStart));
     }
 

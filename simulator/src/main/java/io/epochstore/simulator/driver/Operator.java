@@ -1,6 +1,7 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.ledger.coordinator.AdminResult;
@@ -87,7 +88,9 @@ public final class Operator {
             submitToRandomNodes(OperationType.ADD, state -> state == NodeState.PENDING);
         } else if (choice < 84) {
             submitToRandomNodes(OperationType.RETIRE, _ -> true);
-        } else if (choice < 92 && !active.isEmpty()) {
+        } else if (choice < 88) {
+            declareAbsentNodesLost();
+        } else if (choice < 94 && !active.isEmpty()) {
             cancelOperation(environment.pickElement(active).id());
         } else {
             readViews();
@@ -110,6 +113,17 @@ public final class Operator {
                 .toList();
         if (!names.isEmpty()) {
             submitOperation(type, environment.pickElements(names, environment.drawChance(0.75) ? 1 : 2));
+        }
+    }
+
+    /** The operator may be wrong: such a node can return with its data. */
+    private void declareAbsentNodesLost() {
+        List<String> names = cluster.getMap().nodes().stream()
+                .filter(node -> node.health() != NodeHealth.UP && node.state() != NodeState.RETIRED)
+                .map(NodeInfo::name)
+                .toList();
+        if (!names.isEmpty()) {
+            submitOperation(OperationType.DECLARE_LOSS, names);
         }
     }
 
