@@ -19,12 +19,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * P2: the node's map and its registration. Adoption is one step on the event loop, so it is atomic with respect to the
  * epoch check and the append of a write.
  */
 public final class LocalView {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalView.class);
     private static final long EPOCH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_EPOCH_WAITERS = 16_384;
 
@@ -149,6 +152,7 @@ public final class LocalView {
     void adoptUpdate(MapUpdate update) {
         if (history.applyUpdate(update)) {
             publishMap();
+            LOG.debug("adopted epoch={}", history.getEpoch());
         }
     }
 
