@@ -37,6 +37,9 @@ final class ScriptedLedger {
     /** How far each member's log is ahead of what it has applied. */
     long unappliedEntryCount;
 
+    int probeCount;
+    int probeSpacingMicros = 1000;
+
     private final MapHistory history = new MapHistory();
 
     ScriptedLedger(Scheduler scheduler, SimulatedNetwork network) {
@@ -62,6 +65,7 @@ final class ScriptedLedger {
     }
 
     private Response answer(Endpoint member, Request request) {
+        probeCount += request instanceof ProbeMajority ? 1 : 0;
         boolean isLeader = member.equals(MEMBERS.getFirst());
         return switch (request) {
             case GetMap getMap -> history.createUpdate(getMap.afterEpoch());
@@ -72,7 +76,7 @@ final class ScriptedLedger {
                         getEpoch(),
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
-                        1000);
+                        probeSpacingMicros);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
                 yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);

@@ -94,6 +94,23 @@ class StorageNodeTest {
     }
 
     @Test
+    void probesABareMajorityAndTheOtherMemberOnlyAfterTheSpacing() {
+        ledger.probeSpacingMicros = 50_000;
+        call(0, new GetFreshEpoch());
+        scheduler.runFor(Duration.ofSeconds(1));
+        ledger.probeCount = 0;
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(ledger.probeCount).isEqualTo(2);
+
+        // The rotation includes the silent member in two of three checks.
+        network.isolate(ScriptedLedger.MEMBERS.getLast());
+        for (int index = 0; index < 3; index++) {
+            assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+        }
+    }
+
+    @Test
     void givesNoFreshEpochWhileTheLedgerHasUnappliedEntries() {
         assertThat(call(0, new GetFreshEpoch())).isEqualTo(new FreshEpoch(firstEpoch));
         ledger.unappliedEntryCount = 1;

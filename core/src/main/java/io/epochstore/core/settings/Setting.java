@@ -9,6 +9,7 @@ public enum Setting {
     REPAIR_DELAY(Unit.DURATION, "10m", "Time after which a DOWN node becomes FAILED and its data is copied again."),
     MAINTENANCE_TIMEOUT(Unit.DURATION, "1h", "Time after which the data of a node in maintenance is copied again."),
     LEASE_TIME(Unit.DURATION, "0s", "How long an answer of the ledger's majority permits writes."),
+    MAJORITY_PROBE_RATE(Unit.COUNT, "40000", "The majority probes per second that one ledger member is to answer."),
     REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),
     REPAIR_CLUSTER_RATE(Unit.BYTES, "100GiB", "The most bytes per second that all nodes together fetch."),
     REPAIR_LATENCY_TARGET(Unit.DURATION, "10ms", "Repair slows down on a node whose small requests take longer."),

@@ -8,6 +8,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;
@@ -37,9 +38,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MIN_PROBE_SPACING_MICROS = 1000;
-
-    /** Limits a member to 62,500 majority probes a second, which one event loop can answer. */
-    private static final int PROBE_SPACING_MICROS_PER_NODE = 16;
+    private static final int MAX_PROBE_SPACING_MICROS = 100_000;
 
     private final CoordinatorConfig config;
     private final EventLoop loop;
@@ -56,6 +55,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     private RepairBudget repairBudget = RepairBudget.divideRates(Settings.DEFAULTS, List.of());
     private long highestNodeEpoch;
     private long lastTickNanos;
+    private int probeSpacingMicros = MIN_PROBE_SPACING_MICROS;
     private boolean wasLeader;
     private boolean isInitializing;
 
@@ -119,7 +119,18 @@ public final class Coordinator implements RequestHandler, LogListener {
                 getReportedEpoch(status),
                 ledger.getAppliedIndex(),
                 status.lastLogIndex(),
-                Math.max(MIN_PROBE_SPACING_MICROS, PROBE_SPACING_MICROS_PER_NODE * heartbeats.getNodeCount()));
+                probeSpacingMicros);
+    }
+
+    /** Returns the spacing at which nodes that each probe a bare majority send a member {@code majority_probe_rate}. */
+    private int computeProbeSpacingMicros() {
+        long memberCount = Math.max(1, ledger.getStatus().membership().voters().size());
+        long probeCount = heartbeats.getNodeCount() * (memberCount / 2 + 1);
+        long rate = Math.max(1, ledger.getMap().settings().getValue(Setting.MAJORITY_PROBE_RATE));
+        return Math.clamp(
+                TimeUnit.SECONDS.toMicros(probeCount) / memberCount / rate,
+                MIN_PROBE_SPACING_MICROS,
+                MAX_PROBE_SPACING_MICROS);
     }
 
     private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat) {
@@ -172,6 +183,7 @@ public final class Coordinator implements RequestHandler, LogListener {
             initializeLedger();
         }
         publisher.answerDuePolls();
+        probeSpacingMicros = computeProbeSpacingMicros();
         NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();
         failureDetector.evaluateNodes(observations);
         placement.checkEvidence(observations);

@@ -12,6 +12,7 @@ import io.epochstore.node.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * same answers are the linearizable read of the epoch that P6 needs.
  *
  * <p>Probes are numbered. A waiter needs a number that no probe had when it arrived, and one probe serves every waiter
- * before it. Each member has at most one probe in flight, so a silent member costs nothing.
+ * before it. Each member has at most one probe in flight, so a silent member costs nothing. A probe goes to a bare
+ * majority, in rotation, and to the other members only if that has not answered within the spacing.
  */
 public final class MajorityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(MajorityCheck.class);
@@ -61,6 +63,7 @@ public final class MajorityCheck {
 
     private long lastSequence;
     private long requiredSequence;
+    private int nextMemberIndex;
     private long nextSendNanos;
     private long spacingNanos;
     private boolean isSendScheduled;
@@ -147,22 +150,34 @@ public final class MajorityCheck {
             return;
         }
         long sequence = lastSequence + 1;
-        for (Endpoint endpoint : isCutOff ? directory.listMembersAndSeeds() : directory.listMembers()) {
+        List<Endpoint> endpoints = isCutOff ? directory.listMembersAndSeeds() : directory.listMembers();
+        nextMemberIndex++;
+        for (int offset = 0; offset < endpoints.size(); offset++) {
+            Endpoint endpoint = endpoints.get(Math.floorMod(nextMemberIndex + offset, endpoints.size()));
             Member member = members.computeIfAbsent(endpoint, key -> new Member());
-            if (!member.isBusy && member.sentSequence < requiredSequence) {
-                member.isBusy = true;
-                member.sentSequence = sequence;
-                lastSequence = sequence;
-                nextSendNanos = context.loop().readNanos() + spacingNanos;
-                context.transport()
-                        .sendRequest(
-                                endpoint,
-                                Lane.INTERACTIVE,
-                                PROBE,
-                                TIMEOUT_NANOS / 2,
-                                response -> handleResponse(endpoint, member, response));
+            if (member.isBusy || member.sentSequence >= requiredSequence) {
+                continue;
             }
+            if (!isCutOff && isMajority(probed -> probed.sentSequence == sequence)) {
+                scheduleSend(); // Asks the other members if these have not answered by then.
+                return;
+            }
+            sendProbe(endpoint, member, sequence);
         }
+    }
+
+    private void sendProbe(Endpoint endpoint, Member member, long sequence) {
+        member.isBusy = true;
+        member.sentSequence = sequence;
+        lastSequence = sequence;
+        nextSendNanos = context.loop().readNanos() + spacingNanos;
+        context.transport()
+                .sendRequest(
+                        endpoint,
+                        Lane.INTERACTIVE,
+                        PROBE,
+                        TIMEOUT_NANOS / 2,
+                        response -> handleResponse(endpoint, member, response));
     }
 
     private void handleResponse(Endpoint endpoint, Member member, Response response) {
