@@ -78,6 +78,7 @@ public final class AdminApi implements AutoCloseable {
                 "/openapi.json",
                 AccessPolicy.PUBLIC,
                 new ResourceHandler(AdminApi.class, "openapi.json"));
+        Dashboard.addRoutes(router);
     }
 
     public Router getRouter() {

@@ -1,0 +1,149 @@
+// The actions on the selected nodes. Each is previewed with a dry run, and takes effect only when it is confirmed.
+
+import { cancelOperation, createIdempotencyKey, previewOperation, submitOperation } from './api.js';
+import { addDataListener, createElement, getElement, renderInto } from './dom.js';
+import { formatBytes, formatConstant, formatCount, formatNames } from './format.js';
+import { createBlockers } from './operations.js';
+
+const ACTIONS = {
+  add: {
+    description: 'Admits the nodes, and moves their share of the data to them.',
+    isApplicable: (node) => node.state === 'PENDING',
+  },
+  maintenance: {
+    description: 'Substitutes take new writes, and stored data stays. Stop the nodes only once they are safe to stop.',
+    isApplicable: (node) => node.state === 'ACTIVE',
+  },
+  drain: {
+    description: 'Copies the data elsewhere. The nodes keep it until they are retired.',
+    isApplicable: (node) => node.state === 'ACTIVE' || node.state.endsWith('MAINTENANCE'),
+  },
+  resume: {
+    description: 'Ends a maintenance or a drain.',
+    isApplicable: (node) => node.state.endsWith('MAINTENANCE') || node.state.startsWith('DRAIN'),
+  },
+  retire: {
+    description: 'Drains live nodes or repairs dead ones, and then removes them for good.',
+    isApplicable: (node) => node.state !== 'RETIRED',
+    isIrreversible: true,
+  },
+  declare_loss: {
+    description: 'Accepts that these nodes\' data is gone. Blobs that only they held will read as not found.',
+    isApplicable: (node) => node.state !== 'RETIRED' && node.health !== 'UP',
+    isIrreversible: true,
+  },
+};
+
+let selectedNodes = [];
+
+/** What the dialog is showing, as `{submit}`, or null. A response that belongs to an earlier one is ignored. */
+let currentPrompt = null;
+
+export function addActionListeners() {
+  addDataListener('click', 'action', promptForOperation);
+  addDataListener('click', 'cancel', (id, event) => promptForCancellation(id, event.target.dataset.title));
+  getElement('action-close').addEventListener('click', () => getElement('action-dialog').close());
+  getElement('action-form').addEventListener('submit', confirmPrompt);
+}
+
+export function renderActionBar(nodes) {
+  selectedNodes = nodes;
+  renderInto('action-bar', nodes.length > 0 && [
+    createElement('strong', {}, `${formatCount(nodes.length, 'node')} selected`),
+    Object.entries(ACTIONS).map(([type, action]) => createElement('button',
+      { 'data-action': type, title: action.description, disabled: !nodes.some(action.isApplicable) },
+      `${formatConstant(type)}…`)),
+    createElement('button', { 'data-select': '[]' }, 'Clear'),
+  ]);
+}
+
+async function promptForOperation(type) {
+  const { description, isApplicable, isIrreversible = false } = ACTIONS[type];
+  const names = selectedNodes.filter(isApplicable).map((node) => node.name);
+  const request = { type, nodes: names };
+  const idempotencyKey = createIdempotencyKey();
+  const prompt = openPrompt({
+    title: `${formatConstant(type)} ${formatNames(names, 12)}`,
+    description: isIrreversible ? `${description} This cannot be undone.` : description,
+    confirmLabel: `${formatConstant(type)}: ${formatCount(names.length, 'node')}`,
+    isIrreversible,
+    hasReason: true,
+    submit: async () => {
+      // A retry must repeat the request exactly, so the reason is read once.
+      request.reason ??= getElement('reason').value;
+      getElement('reason').disabled = true;
+      await submitOperation(request, idempotencyKey);
+      document.dispatchEvent(new Event('operation-accepted'));
+    },
+  });
+  showResult(prompt, false, 'muted', 'Running the safety checks…');
+  try {
+    const preview = await previewOperation(request);
+    // No safety check limits a declared loss, so it applies only to the state that the user has seen.
+    if (type === 'declare_loss') request.expected_epoch = preview.epoch;
+    showResult(prompt, true, isIrreversible ? 'warning' : 'ok', describePreview(preview), preview.blockers);
+  } catch (error) {
+    showError(prompt, error, false);
+  }
+}
+
+function promptForCancellation(id, title) {
+  openPrompt({
+    title: `Cancel operation #${id}`,
+    description: title,
+    confirmLabel: 'Cancel the operation',
+    isIrreversible: false,
+    hasReason: false,
+    submit: () => cancelOperation(id),
+  });
+}
+
+function describePreview(preview) {
+  const partitions = formatCount(preview.affected_partitions, 'partition');
+  return preview.type === 'declare_loss'
+    ? `Dry run: accepted. ${partitions} may lose blobs.`
+    : `Dry run: accepted. It affects ${partitions} and moves about ${formatBytes(preview.bytes_left)}.`;
+}
+
+function openPrompt({ title, description, confirmLabel, isIrreversible, hasReason, submit }) {
+  getElement('action-form').reset();
+  renderInto('action-title', title);
+  renderInto('action-description', description);
+  renderInto('action-confirm', confirmLabel);
+  renderInto('action-result');
+  getElement('action-confirm').disabled = false;
+  getElement('action-confirm').classList.toggle('destructive', isIrreversible);
+  getElement('reason').disabled = false;
+  getElement('reason-label').hidden = !hasReason;
+  getElement('action-dialog').showModal();
+  currentPrompt = { submit };
+  return currentPrompt;
+}
+
+async function confirmPrompt(event) {
+  event.preventDefault();
+  const prompt = currentPrompt;
+  showResult(prompt, false, 'muted', 'Submitting…');
+  try {
+    await prompt.submit();
+    if (prompt === currentPrompt) getElement('action-dialog').close();
+  } catch (error) {
+    showError(prompt, error, error.isOutcomeUnknown);
+  }
+}
+
+function showError(prompt, error, canRetry) {
+  if (error.body.code === 'UNSAFE') {
+    showResult(prompt, false, 'critical', 'Refused as unsafe. Nothing has changed.', error.body.blockers);
+  } else if (canRetry) {
+    showResult(prompt, true, 'warning', `The outcome is unknown: ${error.message}. Confirming again is safe.`);
+  } else {
+    showResult(prompt, false, 'critical', `Not accepted: ${error.message}.`);
+  }
+}
+
+function showResult(prompt, canConfirm, className, message, blockers = []) {
+  if (prompt !== currentPrompt) return;
+  getElement('action-confirm').disabled = !canConfirm;
+  renderInto('action-result', createElement('p', { class: `result ${className}` }, message), createBlockers(blockers));
+}

@@ -1,0 +1,46 @@
+// The epoch history, newest first, one page at a time.
+
+import { getDocument } from './api.js';
+import { addDataListener, createElement, renderInto } from './dom.js';
+import { formatConstant, formatInteger, formatNames, formatTime } from './format.js';
+
+const PAGE_SIZE = 50;
+
+/** The last epoch of the page that the user has chosen, or Infinity to follow the newest. */
+let chosenEpoch = Infinity;
+let newestEpoch = 0;
+let renderedEpoch = null;
+
+export function addHistoryListeners() {
+  addDataListener('click', 'history-epoch', (epoch) => {
+    chosenEpoch = Number(epoch) >= newestEpoch ? Infinity : Number(epoch);
+    // The next poll repeats a failed request, and reports the failure.
+    refreshHistory(newestEpoch).catch(() => {});
+  });
+}
+
+/** Entries never change, so a page is fetched only once. */
+export async function refreshHistory(clusterEpoch) {
+  newestEpoch = clusterEpoch ?? newestEpoch;
+  const lastEpoch = Math.min(chosenEpoch, newestEpoch);
+  if (lastEpoch === renderedEpoch) return;
+  const afterEpoch = Math.max(0, lastEpoch - PAGE_SIZE);
+  const { entries } = await getDocument(`/v1/history?after_epoch=${afterEpoch}&limit=${PAGE_SIZE}`);
+  if (lastEpoch !== Math.min(chosenEpoch, newestEpoch)) return;
+  renderedEpoch = lastEpoch;
+  renderInto('history-pages',
+    createElement('button', { 'data-history-epoch': lastEpoch + PAGE_SIZE, disabled: lastEpoch === newestEpoch }, 'Newer'),
+    createElement('button', { 'data-history-epoch': afterEpoch, disabled: afterEpoch === 0 }, 'Older'));
+  renderInto('history', createElement('table', {},
+    createElement('thead', {}, createRow('th', ['Epoch', 'Time', 'Change', 'Nodes', 'By', 'Reason'])),
+    createElement('tbody', {}, entries.filter((entry) => entry.epoch <= lastEpoch).reverse().map(createEntryRow))));
+}
+
+function createEntryRow({ epoch, time, type, nodes, operator, reason }) {
+  return createRow('td',
+    [formatInteger(epoch), formatTime(time), formatConstant(type), formatNames(nodes, 2), operator, reason]);
+}
+
+function createRow(cellTag, texts) {
+  return createElement('tr', {}, texts.map((text) => createElement(cellTag, {}, text)));
+}

@@ -1,0 +1,153 @@
+// The nodes by rack, their details, and the selection that the actions apply to.
+
+import { renderActionBar } from './actions.js';
+import { addDataListener, createBar, createElement, getElement, renderInto } from './dom.js';
+import {
+  compareNames, formatBytes, formatConstant, formatInteger, formatMicros, formatNames, formatSeconds, formatShortNumber,
+} from './format.js';
+
+/** Above this many visible nodes, each is a small square without its name. */
+const MAX_LABELED_NODES = 48;
+
+/** A node has the first status that matches. The symbols make the statuses distinct without color. */
+const STATUSES = [
+  { key: 'retired', symbol: '–', isMatch: (node) => node.state === 'RETIRED' },
+  { key: 'failed', symbol: '×', isMatch: (node) => node.health === 'FAILED' },
+  { key: 'maintenance', symbol: 'M', isMatch: (node) => node.state.endsWith('MAINTENANCE') },
+  { key: 'down', symbol: '!', isMatch: (node) => node.health === 'DOWN' },
+  { key: 'suspected', symbol: '?', isMatch: (node) => node.suspected },
+  { key: 'disk_fault', symbol: 'D', isMatch: (node) => !node.disk_healthy && node.heartbeat_age_millis !== null },
+  { key: 'draining', symbol: '↓', isMatch: (node) => node.state === 'DRAINING' },
+  { key: 'drained', symbol: '○', isMatch: (node) => node.state === 'DRAINED' },
+  { key: 'pending', symbol: '+', isMatch: (node) => node.state === 'PENDING' },
+  { key: 'active', symbol: '', isMatch: () => true },
+];
+
+const selectedNames = new Set();
+let nodes = [];
+let statusFilter = null;
+let inspectedName = null;
+
+export function addNodeListeners() {
+  addDataListener('click', 'node', (name) => toggleSelection([name]));
+  addDataListener('click', 'rack', (rack) =>
+    toggleSelection(listVisibleNodes().filter((node) => node.rack === rack).map((node) => node.name)));
+  addDataListener('click', 'select', (namesJson) => {
+    selectedNames.clear();
+    toggleSelection(JSON.parse(namesJson));
+  });
+  addDataListener('click', 'status', (key) => {
+    statusFilter = statusFilter === key ? null : key;
+    renderPanel();
+  });
+  addDataListener('pointerover', 'node', inspectNode);
+  addDataListener('focusin', 'node', inspectNode);
+  getElement('search').addEventListener('input', renderPanel);
+  document.addEventListener('operation-accepted', () => {
+    selectedNames.clear();
+    renderPanel();
+  });
+}
+
+export function renderNodes(newNodes) {
+  nodes = newNodes
+    .map((node) => ({ ...node, status: STATUSES.find((status) => status.isMatch(node)) }))
+    .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
+  renderPanel();
+}
+
+function toggleSelection(names) {
+  const isSelected = names.every((name) => selectedNames.has(name));
+  names.forEach((name) => (isSelected ? selectedNames.delete(name) : selectedNames.add(name)));
+  inspectedName = names[0] ?? inspectedName;
+  renderPanel();
+}
+
+function inspectNode(name) {
+  inspectedName = name;
+  renderDetails();
+}
+
+/** Retired nodes accumulate, so they are visible only under their own filter. */
+function listVisibleNodes() {
+  const searchText = getElement('search').value.trim().toLowerCase();
+  return nodes.filter((node) => (statusFilter === null ? node.state !== 'RETIRED' : node.status.key === statusFilter)
+    && [node.name, node.host, node.rack].some((text) => text.toLowerCase().includes(searchText)));
+}
+
+function renderPanel() {
+  const visibleNodes = listVisibleNodes();
+  const isLabeled = visibleNodes.length <= MAX_LABELED_NODES;
+  const racks = [...Map.groupBy(visibleNodes, (node) => node.rack)];
+  getElement('racks').className = isLabeled ? 'labeled' : 'compact';
+  renderInto('racks', racks.map(([rack, rackNodes]) => createRack(rack, rackNodes, isLabeled)),
+    racks.length === 0 && createElement('p', { class: 'muted' },
+      nodes.length === 0 ? 'No node has registered. Start one with `epochstore server`.' : 'No node matches.'));
+  renderInto('legend', STATUSES.toReversed().map(createLegendEntry));
+  renderDetails();
+  renderActionBar(nodes.filter((node) => selectedNames.has(node.name)));
+}
+
+function createLegendEntry(status) {
+  const count = nodes.filter((node) => node.status === status).length;
+  const isPressed = statusFilter === status.key;
+  return (count > 0 || isPressed) && createElement('button',
+    { 'data-status': status.key, 'aria-pressed': String(isPressed), title: 'Show only these nodes' },
+    createSymbol(status), `${formatConstant(status.key)} ${formatInteger(count)}`);
+}
+
+function createSymbol(status) {
+  return createElement('i', { class: `symbol ${status.key}` }, status.symbol);
+}
+
+function createRack(rack, rackNodes, isLabeled) {
+  return createElement('div', { class: 'rack' },
+    createElement('button', { class: 'rack-name', 'data-rack': rack, title: `Select ${rack}` }, rack),
+    createElement('div', { class: 'rack-nodes' }, rackNodes.map((node) => createNode(node, isLabeled))));
+}
+
+function createNode(node, isLabeled) {
+  const attributes = {
+    class: 'node',
+    'data-node': node.name,
+    'aria-pressed': String(selectedNames.has(node.name)),
+    'aria-label': `${node.name}, ${formatConstant(node.status.key)}`,
+  };
+  return createElement('button', attributes, createSymbol(node.status), isLabeled && [
+    createElement('span', { class: 'node-name' }, node.name),
+    createElement('small', { class: 'muted' },
+      node.status.key === 'active' ? formatBytes(node.used_bytes) : formatConstant(node.status.key)),
+    createBar([{ fraction: node.used_bytes / (node.used_bytes + node.free_bytes), className: 'accent' }]),
+  ]);
+}
+
+function renderDetails() {
+  const node = nodes.find(({ name }) => name === inspectedName);
+  if (!node) {
+    renderInto('node-details', createElement('p', { class: 'muted' },
+      'Point at a node for its details. Click nodes or rack names to select them for an action.'));
+    return;
+  }
+  renderInto('node-details',
+    createElement('h3', {}, createSymbol(node.status), node.name),
+    createElement('dl', {}, Object.entries(describeNode(node)).filter(([, value]) => value)
+      .map(([term, value]) => [createElement('dt', {}, term), createElement('dd', {}, value)])));
+}
+
+function describeNode(node) {
+  const { traffic } = node;
+  return {
+    State: `${formatConstant(node.state)}, ${node.health.toLowerCase()}`,
+    'Safe to stop': node.safe_to_stop ? 'Yes' : 'No',
+    'Suspected by': formatNames(node.suspected_by),
+    Host: node.host,
+    Address: node.address,
+    Heartbeat: node.heartbeat_age_millis === null ? 'None'
+      : `${formatSeconds(node.heartbeat_age_millis / 1000)} ago, epoch ${formatInteger(node.last_heartbeat_epoch)}`,
+    Partitions: `${node.partition_count} of ${node.target_partition_count}; ${node.backfill_partition_count} in backfill`,
+    Blobs: `${formatInteger(node.blob_count)}; ${formatInteger(node.damaged_blob_count)} damaged`,
+    Space: `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
+    Reads: `${formatShortNumber(traffic.reads_per_second)}/s, p99 ${formatMicros(traffic.read_p99_micros)}`,
+    Writes: `${formatShortNumber(traffic.writes_per_second)}/s, p99 ${formatMicros(traffic.write_p99_micros)}`,
+  };
+}
