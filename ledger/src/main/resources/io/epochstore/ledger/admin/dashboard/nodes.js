@@ -40,7 +40,7 @@ export function addNodeListeners() {
     statusFilter = statusFilter === key ? null : key;
     renderPanel();
   });
-  addDataListener('pointerover', 'node', inspectNode);
+  addDataListener('pointermove', 'node', inspectNode); // `pointerover` also fires when the page moves.
   addDataListener('focusin', 'node', inspectNode);
   getElement('search').addEventListener('input', renderPanel);
   document.addEventListener('operation-accepted', () => {
@@ -144,7 +144,7 @@ function describeNode(node) {
     Address: node.address,
     Heartbeat: node.heartbeat_age_millis === null ? 'None'
       : `${formatSeconds(node.heartbeat_age_millis / 1000)} ago, epoch ${formatInteger(node.last_heartbeat_epoch)}`,
-    Partitions: `${node.partition_count} of ${node.target_partition_count}; ${node.backfill_partition_count} in backfill`,
+    Partitions: `${node.partition_count} (target ${node.target_partition_count}); ${node.backfill_partition_count} backfill`,
     Blobs: `${formatInteger(node.blob_count)}; ${formatInteger(node.damaged_blob_count)} damaged`,
     Space: `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
     Reads: `${formatShortNumber(traffic.reads_per_second)}/s, p99 ${formatMicros(traffic.read_p99_micros)}`,

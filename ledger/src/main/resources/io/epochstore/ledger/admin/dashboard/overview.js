@@ -51,8 +51,8 @@ function createTotal(title, value, segments, details) {
 
 function createRedundancyTotal({ redundancy, min_live_copies: minLiveCopies, partition_count: partitionCount }) {
   const groups = redundancy.filter((group) => group.partition_count > 0);
-  return createTotal('Redundancy',
-    groups.length === 0 ? 'No placement' : `${COPY_LABELS[Math.min(3, minLiveCopies)]} or more`,
+  return createTotal('Lowest redundancy',
+    groups.length === 0 ? 'No placement' : COPY_LABELS[Math.min(3, minLiveCopies)],
     groups.map((group) => ({
       fraction: group.partition_count / partitionCount,
       className: COPY_CLASSES[group.live_copies],

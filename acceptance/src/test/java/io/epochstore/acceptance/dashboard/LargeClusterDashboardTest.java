@@ -1,0 +1,63 @@
+package io.epochstore.acceptance.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The dashboard with 1,000 nodes, and with answers that a real cluster does not give on demand. */
+class LargeClusterDashboardTest {
+    private final MockAdminApi api = new MockAdminApi();
+    private final Browser browser = new Browser();
+
+    @AfterEach
+    void closeResources() {
+        try (api;
+                browser) {
+            assertThat(browser.takeConsoleErrors()).isEmpty();
+        }
+    }
+
+    @Test
+    void showsAllNodesOnOneScreenAndFiltersThem() {
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
+        browser.waitForText("#legend", "Active 970", "Maintenance 20", "Down 10");
+        browser.waitForText("#checks", MockAdminApi.HOSTILE_TEXT);
+        browser.waitForText("#operations", "75%", MockAdminApi.HOSTILE_TEXT);
+        assertThat(browser.countElements("main img")).isZero();
+        assertThat((Long) browser.evaluateExpression("document.getElementById('racks').offsetHeight"))
+                .isLessThan(700);
+        browser.clickElement("#checks [data-select]");
+        browser.waitForText("#action-bar", "10 nodes selected");
+        browser.saveScreenshot("1000-nodes");
+
+        browser.clickElement("[data-status=down]");
+        browser.waitForCount(".node .node-name", 10);
+        browser.clickElement("[data-status=down]");
+        browser.typeText("#search", "RACK-17");
+        browser.waitForCount(".node .node-name", MockAdminApi.RACK_SIZE);
+
+        browser.waitForText("#history tbody tr", "5,000");
+        browser.clickElement("#history-pages button:last-child");
+        browser.waitForText("#history tbody tr", "4,950");
+    }
+
+    @Test
+    void repeatsTheSameRequestAfterAnUnknownOutcome() {
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-rack=rack-17]");
+        browser.clickElement("[data-action=maintenance]");
+        browser.waitForText("#action-result", "Dry run: accepted");
+        browser.clickElement("#action-confirm");
+        browser.waitForText("#action-result", "The outcome is unknown");
+        browser.clickElement("#action-confirm");
+        browser.waitForCount("dialog[open]", 0);
+
+        List<MockAdminApi.Submission> submissions = api.listSubmissions();
+        assertThat(submissions).hasSize(2).containsOnly(submissions.getFirst());
+        assertThat(submissions.getFirst().idempotencyKey()).isNotBlank();
+        assertThat(submissions.getFirst().request().path("nodes")).hasSize(MockAdminApi.RACK_SIZE);
+    }
+}

@@ -1,0 +1,152 @@
+package io.epochstore.acceptance.dashboard;
+
+import io.epochstore.http.AccessPolicy;
+import io.epochstore.http.HttpException;
+import io.epochstore.http.HttpExchange;
+import io.epochstore.http.HttpLimits;
+import io.epochstore.http.HttpServer;
+import io.epochstore.http.Json;
+import io.epochstore.http.Router;
+import io.epochstore.ledger.admin.Dashboard;
+import io.epochstore.net.NettyEventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Serves the dashboard with the fixed state of a large cluster. The first submitted operation has an unknown outcome. */
+final class MockAdminApi implements AutoCloseable {
+    static final int NODE_COUNT = 1000;
+    static final int RACK_SIZE = 20;
+    static final String HOSTILE_TEXT = "<img src=x onerror=alert(1)>";
+
+    record Submission(@Nullable String idempotencyKey, JsonNode request) {}
+
+    private static final String TRAFFIC = """
+            {"reads_per_second": 2400000, "read_bytes_per_second": 91000000000, "writes_per_second": 900000,
+             "write_bytes_per_second": 34000000000, "moved_bytes_per_second": 9000000000,
+             "read_p99_micros": 2100, "write_p99_micros": 14000}""";
+
+    private static final String OPERATION = """
+            {"id": 7, "type": "drain", "state": "blocked", "nodes": ["node-7"], "digests": [], "operator": "ops",
+             "reason": "disk errors", "epoch": 5000, "start_time_millis": 1800000000000, "end_time_millis": null,
+             "blockers": [{"code": "NODE_UNAVAILABLE", "message": "%1$s", "nodes": ["%1$s"], "digests": []}],
+             "affected_partitions": 48, "partitions_left": 12, "bytes_total": 6000000000000,
+             "bytes_left": 1500000000000, "bytes_per_second": 9000000000, "estimated_seconds_left": 167}""".formatted(HOSTILE_TEXT);
+
+    private final List<Submission> submissions = new CopyOnWriteArrayList<>();
+    private final NettyEventLoop loop = new NettyEventLoop("mock-admin-api", Throwable::printStackTrace);
+    private final Router router = new Router();
+    private final HttpServer server;
+
+    MockAdminApi() {
+        Dashboard.addRoutes(router);
+        addQuery("/v1/cluster", _ -> formatCluster());
+        addQuery(
+                "/v1/nodes",
+                _ -> formatList("nodes", IntStream.range(0, NODE_COUNT).mapToObj(MockAdminApi::formatNode)));
+        addQuery("/v1/operations", _ -> formatList("operations", Stream.of(OPERATION)));
+        addQuery(
+                "/v1/ledger/members",
+                _ -> formatList("members", Stream.of("{\"name\": \"ledger-1\", \"role\": \"leader\"}")));
+        addQuery("/v1/history", MockAdminApi::formatHistory);
+        router.addRoute(HttpMethod.POST, "/v1/operations", AccessPolicy.PUBLIC, this::handleOperation);
+        server = new HttpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                HttpLimits.DEFAULTS,
+                List.of(new HttpServer.Worker(loop.getNettyLoop(), router)));
+    }
+
+    URI getUrl() {
+        return URI.create("http://127.0.0.1:" + server.getPort());
+    }
+
+    List<Submission> listSubmissions() {
+        return List.copyOf(submissions);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        loop.close();
+    }
+
+    private void addQuery(String path, Function<HttpExchange, String> formatter) {
+        router.addRoute(
+                HttpMethod.GET,
+                path,
+                AccessPolicy.PUBLIC,
+                exchange -> exchange.sendJson(HttpResponseStatus.OK, Json.MAPPER.readTree(formatter.apply(exchange))));
+    }
+
+    private void handleOperation(HttpExchange exchange) {
+        JsonNode request = exchange.parseJsonBody(JsonNode.class);
+        if (!request.has("dry_run")) {
+            submissions.add(new Submission(exchange.findHeader("Idempotency-Key"), request));
+            if (submissions.size() == 1) {
+                throw new HttpException(HttpResponseStatus.GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN", "no answer");
+            }
+        }
+        exchange.sendJson(HttpResponseStatus.OK, Json.MAPPER.readTree(OPERATION));
+    }
+
+    private static boolean isDown(int index) {
+        return index % 101 == 45;
+    }
+
+    private static String formatCluster() {
+        return """
+                {"cluster_id": "6f1f3c1e-8a52-4d0b-9c47-2b1d5e7a9f30", "epoch": 5000, "health": "WARNING", "stale": false,
+                 "checks": [{"code": "NODE_DOWN", "severity": "WARNING", "message": "10 nodes are down", "advice": "%s",
+                             "nodes": [%s]}],
+                 "partition_count": 16384, "unsettled_partitions": 1400, "min_live_copies": 2,
+                 "redundancy": [
+                   {"live_copies": 2, "partition_count": 1400, "blob_count": 850000000, "byte_count": 170000000000000},
+                   {"live_copies": 3, "partition_count": 14984, "blob_count": 9150000000, "byte_count": 1830000000000000}],
+                 "nodes_by_state": {"ACTIVE": 980, "MAINTENANCE": 20}, "nodes_by_health": {"UP": 990, "DOWN": 10},
+                 "blob_count": 10000000000, "used_bytes": 6000000000000000, "free_bytes": 2000000000000000,
+                 "bytes_moved": 420000000000000, "traffic": %s, "ledger": {"member": "ledger-1"}}""".formatted(
+                        HOSTILE_TEXT,
+                        IntStream.range(0, NODE_COUNT)
+                                .filter(MockAdminApi::isDown)
+                                .mapToObj("\"node-%d\""::formatted)
+                                .collect(Collectors.joining(",")),
+                        TRAFFIC);
+    }
+
+    private static String formatNode(int index) {
+        int rackIndex = index / RACK_SIZE;
+        return """
+                {"name": "node-%1$d", "rack": "rack-%2$d", "host": "store-%1$d", "address": "store-%1$d:7411",
+                 "state": "%3$s", "health": "%4$s", "suspected": false, "suspected_by": [], "safe_to_stop": false,
+                 "disk_healthy": true, "last_heartbeat_epoch": 5000, "heartbeat_age_millis": 200, "partition_count": 49,
+                 "target_partition_count": 49, "backfill_partition_count": 0, "blob_count": 30000000,
+                 "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(
+                index, rackIndex, rackIndex == 8 ? "MAINTENANCE" : "ACTIVE", isDown(index) ? "DOWN" : "UP", TRAFFIC);
+    }
+
+    private static String formatHistory(HttpExchange exchange) {
+        int afterEpoch = Integer.parseInt(exchange.findQueryParameter("after_epoch"));
+        int limit = Integer.parseInt(exchange.findQueryParameter("limit"));
+        String entry = """
+                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "settle", "nodes": [], "operator": "ledger",
+                 "reason": "12 partitions"}""";
+        return formatList(
+                "entries",
+                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit).mapToObj(entry::formatted));
+    }
+
+    private static String formatList(String field, Stream<String> elements) {
+        return elements.collect(Collectors.joining(",", "{\"stale\": false, \"" + field + "\": [", "]}"));
+    }
+}
