@@ -74,15 +74,9 @@ class NodeCommandsTest {
         List<Long> oldPids =
                 cluster.getManifest().nodes().stream().map(ProcessEntry::pid).toList();
         String restart = Commands.createCli("cluster", "restart").command().stream()
-                .collect(Collectors.joining("' '", "'", "' \"$EPOCHSTORE_NODE\""));
+                .collect(Collectors.joining("' '", "'", "' \"$EPOCHSTORE_NODES\""));
 
-        fixture.runCli(
-                        "node",
-                        "patch",
-                        "--batch-size",
-                        2,
-                        "--command",
-                        restart + " && echo $EPOCHSTORE_NODE_RACK >>patched")
+        fixture.runCli("node", "patch", "--batch-size", 2, "--command", restart + " && echo $EPOCHSTORE_RACK >>patched")
                 .assertSuccess();
 
         assertThat(Files.readAllLines(fixture.getScratchDirectory().resolve("patched")))

@@ -116,8 +116,8 @@ public final class NodeCommand {
     @Command(
             name = "patch",
             description = {
-                "Take nodes through maintenance in safe batches, and run a command for each.",
-                "Without NAME or --rack, all ACTIVE nodes are patched."
+                "Take hosts through maintenance in safe batches, and run a command for each.",
+                "A selected node stands for its whole host. Without NAME or --rack, all ACTIVE nodes are selected."
             })
     void patchNodes(@Mixin RollingPatch patch) {
         List<String> patchedNames = connection.callAdmin(patch::patchNodes);
@@ -197,8 +197,8 @@ public final class NodeCommand {
     }
 
     private static String formatNodes(JsonNode nodes) {
-        Table table =
-                new Table("NAME", "RACK", "STATE", "HEALTH", "EPOCH", "PARTITIONS", "BLOBS", "USED", "FREE", "NOTES");
+        Table table = new Table(
+                "NAME", "RACK", "HOST", "STATE", "HEALTH", "EPOCH", "PARTITIONS", "BLOBS", "USED", "FREE", "NOTES");
         for (JsonNode node : nodes.valueStream().sorted(NAME_ORDER).toList()) {
             List<String> notes = new ArrayList<>();
             if (node.path("safe_to_stop").asBoolean(false)) {
@@ -213,6 +213,7 @@ public final class NodeCommand {
             table.addRow(
                     node.path("name"),
                     node.path("rack"),
+                    node.path("host"),
                     node.path("state"),
                     node.path("health"),
                     node.path("last_heartbeat_epoch"),

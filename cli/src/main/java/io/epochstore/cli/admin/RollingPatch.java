@@ -7,25 +7,24 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.AdminException;
 import io.epochstore.launcher.admin.NodeStatus;
-import io.epochstore.launcher.admin.Operation;
 import io.epochstore.launcher.admin.OperationRequest;
 import io.epochstore.launcher.admin.OperationType;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
-/** Takes nodes through maintenance in batches that the ledger accepts, and runs the operator's command for each. */
+/** Takes hosts through maintenance in batches that the ledger accepts, and runs the operator's command for each. */
 final class RollingPatch {
     @Mixin
     final NodeSelection selection = new NodeSelection();
@@ -38,15 +37,23 @@ final class RollingPatch {
             required = true,
             paramLabel = "SCRIPT",
             description =
-                    "Run by sh for each node once it is safe to stop, with EPOCHSTORE_NODE, EPOCHSTORE_NODE_HOST and EPOCHSTORE_NODE_RACK set. It may return once the node is starting again, but not before it has stopped.")
+                    "Run by sh for each host once all its nodes are safe to stop, with EPOCHSTORE_HOST, EPOCHSTORE_RACK and EPOCHSTORE_NODES set.")
     String script = "";
 
     @Option(
             names = "--batch-size",
             paramLabel = "N",
             defaultValue = "1",
-            description = "The most nodes at once. Default: 1.")
+            description = "The most runs of the command at once. Default: 1.")
     int batchSize = 1;
+
+    @Option(
+            names = "--per-node",
+            description = "Run the command for each node instead. It must not stop the host's other nodes.")
+    boolean isPerNode;
+
+    @Option(names = "--no-restart", description = "The command restarts no node, so do not wait for a restart.")
+    boolean isRestartSkipped;
 
     @Option(
             names = "--reason",
@@ -60,124 +67,173 @@ final class RollingPatch {
         if (batchSize < 1) {
             throw new CommandException(ExitCode.USAGE, "--batch-size is %d, expected at least 1".formatted(batchSize));
         }
-        List<String> remainingNames = new ArrayList<>(selectNodes(client));
-        List<String> patchedNames = new ArrayList<>();
+        List<PatchTarget> allTargets = selectTargets(client);
+        List<PatchTarget> remainingTargets = new ArrayList<>(allTargets);
         try {
-            while (!remainingNames.isEmpty()) {
-                List<String> batch = enterMaintenance(client, remainingNames);
-                List<String> succeededNames = runScripts(client, batch);
-                patchedNames.addAll(succeededNames);
-                remainingNames.removeAll(succeededNames);
-                resumeNodes(client, succeededNames);
-                List<String> failedNames =
-                        batch.stream().filter(remainingNames::contains).toList();
-                if (!failedNames.isEmpty()) {
-                    throw new CommandException(
-                            ExitCode.ERROR,
-                            "PATCH_FAILED",
-                            "the command failed for %s; they stay in maintenance until `epochstore node resume`"
-                                    .formatted(failedNames));
-                }
-                Output.printProgress(
-                        "patched %s; %d nodes left".formatted(String.join(", ", batch), remainingNames.size()));
+            while (!remainingTargets.isEmpty()) {
+                patchNextBatch(client, remainingTargets);
             }
         } catch (RuntimeException e) {
-            Output.printProgress("not patched: " + String.join(" ", remainingNames));
+            Output.printProgress("not patched: " + String.join(" ", PatchTarget.listActiveNames(remainingTargets)));
             throw e;
         }
-        return patchedNames;
+        return PatchTarget.listActiveNames(allTargets);
     }
 
     /** Checks the whole selection first, so that a mistyped name does not end the patch halfway. */
-    private List<String> selectNodes(AdminClient client) {
+    private List<PatchTarget> selectTargets(AdminClient client) {
         Predicate<NodeStatus> isActive = node -> node.state() == NodeState.ACTIVE;
-        List<String> activeNames = client.listNodes().stream()
-                .filter(isActive)
-                .map(NodeStatus::name)
-                .toList();
+        List<NodeStatus> nodes = client.listNodes();
+        List<String> activeNames =
+                nodes.stream().filter(isActive).map(NodeStatus::name).toList();
         List<String> names = selection.isEmpty() ? activeNames : selection.resolveNames(client, isActive);
         List<String> invalidNames =
                 names.stream().filter(name -> !activeNames.contains(name)).toList();
         if (!invalidNames.isEmpty()) {
             throw new CommandException(ExitCode.ERROR, "nodes %s are unknown or not ACTIVE".formatted(invalidNames));
         }
-        return names;
+        return PatchTarget.groupNodes(nodes, names, isPerNode);
     }
 
-    /** Returns the next batch once it is safe to stop. */
-    private List<String> enterMaintenance(AdminClient client, List<String> candidateNames) {
-        List<String> safeNames = client.selectMaintenanceBatch(candidateNames, batchSize);
-        // If no node qualifies, the request for one is refused with the blockers, which the operator needs to see.
-        List<String> batch = safeNames.isEmpty() ? List.of(candidateNames.getFirst()) : safeNames;
+    private void patchNextBatch(AdminClient client, List<PatchTarget> remainingTargets) {
+        Set<String> memberHosts = isPerNode ? Set.of() : listMemberHosts(client);
+        List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
+        if (batch.stream().anyMatch(target -> memberHosts.contains(target.name()))) {
+            waitUntil(client, "all ledger members to respond", () -> areAllMembersReady(client));
+        }
+        enterMaintenance(client, batch);
+        Map<String, Long> oldIncarnations =
+                client.listNodes().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::incarnation));
+
+        List<PatchTarget> succeededTargets = runScripts(batch);
+        if (!succeededTargets.isEmpty()) {
+            List<String> names = PatchTarget.listActiveNames(succeededTargets);
+            if (!isRestartSkipped) {
+                // `reboot` returns before the nodes stop. Resuming them then would let the stop overlap the next batch.
+                waitForNodes(
+                        client,
+                        names,
+                        "restart",
+                        node -> node.incarnation() > oldIncarnations.getOrDefault(node.name(), 0L));
+            }
+            remainingTargets.removeAll(succeededTargets);
+            resumeNodes(client, names);
+            Output.printProgress("patched %s; %d nodes left"
+                    .formatted(
+                            String.join(", ", names),
+                            PatchTarget.listActiveNames(remainingTargets).size()));
+        }
+        List<String> failedNames = PatchTarget.listActiveNames(
+                batch.stream().filter(remainingTargets::contains).toList());
+        if (!failedNames.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "PATCH_FAILED",
+                    "the command failed for %s; they stay in maintenance until `epochstore node resume`"
+                            .formatted(failedNames));
+        }
+    }
+
+    /**
+     * Extends the batch while the ledger would accept it, with at most one host of a ledger member. The first target is
+     * always included: if it is unsafe, its request is refused with the blockers, which the operator needs to see.
+     */
+    private List<PatchTarget> selectBatch(AdminClient client, List<PatchTarget> targets, Set<String> memberHosts) {
+        int targetCount = 1;
+        while (targetCount < Math.min(batchSize, targets.size())) {
+            List<PatchTarget> batch = targets.subList(0, targetCount + 1);
+            if (batch.stream()
+                                    .map(PatchTarget::name)
+                                    .filter(memberHosts::contains)
+                                    .count()
+                            > 1
+                    || !isAccepted(client, OperationType.MAINTENANCE, PatchTarget.listActiveNames(batch))) {
+                break;
+            }
+            targetCount++;
+        }
+        return List.copyOf(targets.subList(0, targetCount));
+    }
+
+    private void enterMaintenance(AdminClient client, List<PatchTarget> batch) {
         waiter.waitUntilDone(
-                client,
-                submitOperation(client, OperationType.MAINTENANCE, batch).id());
-        client.waitUntil(
-                batch + " to be safe to stop",
-                waiter.timeout,
-                () -> listNodes(client, batch)
-                                .filter(node -> node.path("safe_to_stop").asBoolean(false))
-                                .count()
-                        == batch.size());
-        return batch;
+                client, submitOperation(client, OperationType.MAINTENANCE, PatchTarget.listActiveNames(batch)));
+        List<String> names = batch.stream()
+                .flatMap(target -> target.listNodeNames().stream())
+                .toList();
+        waitForNodes(client, names, "be safe to stop", NodeStatus::safeToStop);
     }
 
-    /** Runs the script for all nodes of the batch at once, and returns the names for which it succeeded. */
-    private List<String> runScripts(AdminClient client, List<String> batch) {
-        Map<String, Process> processes = new LinkedHashMap<>();
-        listNodes(client, batch).forEach(node -> processes.put(node.path("name").asString(), startScript(node)));
+    /** Runs the script for all targets at once, and returns those for which it succeeded. */
+    private List<PatchTarget> runScripts(List<PatchTarget> batch) {
+        Map<PatchTarget, Process> processes = new LinkedHashMap<>();
+        batch.forEach(target -> processes.put(target, target.startScript(script)));
         processes.values().removeIf(process -> process.onExit().join().exitValue() != 0);
         return List.copyOf(processes.keySet());
     }
 
-    /** The node's fields reach the script only as variables, so they stay text. Its output goes to stderr. */
-    private Process startScript(JsonNode node) {
-        var builder = new ProcessBuilder("sh", "-c", "exec >&2\n" + script)
-                .inheritIO()
-                .redirectInput(new File("/dev/null"));
-        builder.environment().put("EPOCHSTORE_NODE", node.path("name").asString());
-        builder.environment().put("EPOCHSTORE_NODE_HOST", node.path("host").asString());
-        builder.environment().put("EPOCHSTORE_NODE_RACK", node.path("rack").asString());
-        try {
-            return builder.start();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Repeats the request while it is refused, as it is until the nodes run again. */
+    /** The request is refused until the nodes run again. */
     private void resumeNodes(AdminClient client, List<String> names) {
-        if (names.isEmpty()) {
-            return;
-        }
         AtomicReference<String> operationId = new AtomicReference<>("");
-        client.waitUntil(names + " to run again", waiter.timeout, () -> {
-            try {
-                client.previewOperation(OperationRequest.of(OperationType.RESUME, names));
-                operationId.set(
-                        submitOperation(client, OperationType.RESUME, names).id());
-                return true;
-            } catch (AdminException e) {
-                if (!e.isRefusal()) {
-                    throw e;
-                }
-                return false;
+        waitUntil(client, names + " to run again", () -> {
+            boolean isAccepted = isAccepted(client, OperationType.RESUME, names);
+            if (isAccepted) {
+                operationId.set(submitOperation(client, OperationType.RESUME, names));
             }
+            return isAccepted;
         });
         waiter.waitUntilDone(client, Objects.requireNonNull(operationId.get()));
     }
 
-    private Operation submitOperation(AdminClient client, OperationType type, List<String> names) {
-        return client.submitOperation(OperationRequest.of(type, names).withReason(reason));
+    private void waitForNodes(AdminClient client, List<String> names, String goal, Predicate<NodeStatus> condition) {
+        waitUntil(
+                client,
+                names + " to " + goal,
+                () -> client.listFreshNodes().stream()
+                        .filter(condition)
+                        .map(NodeStatus::name)
+                        .collect(Collectors.toSet())
+                        .containsAll(names));
     }
 
-    /** A stale list is empty, since it may show a safety that has been withdrawn. */
-    private static Stream<JsonNode> listNodes(AdminClient client, List<String> names) {
-        JsonNode document = client.getDocument("/v1/nodes");
-        return document.path("stale").asBoolean(false)
-                ? Stream.empty()
-                : document.path("nodes")
-                        .valueStream()
-                        .filter(node -> names.contains(node.path("name").asString()));
+    /** Says what it waits for, unless {@code condition} holds at once. */
+    private void waitUntil(AdminClient client, String description, BooleanSupplier condition) {
+        AtomicBoolean isAnnounced = new AtomicBoolean();
+        client.waitUntil(description, waiter.timeout, () -> {
+            boolean isMet = condition.getAsBoolean();
+            if (!isMet && !isAnnounced.getAndSet(true)) {
+                Output.printProgress("waiting for " + description);
+            }
+            return isMet;
+        });
+    }
+
+    /** Returns the operation's ID. */
+    private String submitOperation(AdminClient client, OperationType type, List<String> names) {
+        return client.submitOperation(OperationRequest.of(type, names).withReason(reason))
+                .id();
+    }
+
+    private static boolean isAccepted(AdminClient client, OperationType type, List<String> names) {
+        try {
+            client.previewOperation(OperationRequest.of(type, names));
+            return true;
+        } catch (AdminException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static Set<String> listMemberHosts(AdminClient client) {
+        return client.getDocument("/v1/ledger/members").findValuesAsString("admin_url").stream()
+                .map(url -> URI.create(url).getHost())
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean areAllMembersReady(AdminClient client) {
+        return Set.of("leader", "follower")
+                .containsAll(client.getDocument("/v1/ledger/members").findValuesAsString("role"));
     }
 }

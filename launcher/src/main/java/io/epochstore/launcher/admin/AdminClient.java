@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,9 +27,6 @@ import tools.jackson.databind.JsonNode;
 public final class AdminClient implements AutoCloseable {
     /** Long enough for a leader election. */
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(5);
-
-    /** Keeps a request line within the limit of the server. */
-    private static final int MAX_QUERY_NAME_COUNT = 100;
 
     private final FailoverHttpClient httpClient;
 
@@ -67,7 +63,13 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public List<NodeStatus> listNodes() {
-        return List.of(Json.MAPPER.treeToValue(getDocument("/v1/nodes").path("nodes"), NodeStatus[].class));
+        return parseNodes(getDocument("/v1/nodes"));
+    }
+
+    /** Like {@link #listNodes}, but empty if the answer is stale, since that may show a safety that has been withdrawn. */
+    public List<NodeStatus> listFreshNodes() {
+        JsonNode document = getDocument("/v1/nodes");
+        return document.path("stale").asBoolean(false) ? List.of() : parseNodes(document);
     }
 
     public Optional<NodeStatus> findNode(String name) {
@@ -100,14 +102,6 @@ public final class AdminClient implements AutoCloseable {
     /** Returns the ledger's state, in the format that {@code ledger recover} reads. */
     public byte[] downloadBackup() {
         return httpClient.sendRequest("GET", "/v1/ledger/backup", null, "").binaryValue();
-    }
-
-    /** Returns up to {@code maxCount} of {@code candidateNames} that can enter maintenance together now. */
-    public List<String> selectMaintenanceBatch(List<String> candidateNames, int maxCount) {
-        String names = candidateNames.stream().limit(MAX_QUERY_NAME_COUNT).collect(Collectors.joining(","));
-        JsonNode document = getDocument("/v1/maintenance-batch?max_count=%d&nodes=%s"
-                .formatted(maxCount, URLEncoder.encode(names, StandardCharsets.UTF_8)));
-        return document.path("nodes").valueStream().map(JsonNode::asString).toList();
     }
 
     /** Runs the safety checks of {@code request} and returns what it would do. Nothing changes. */
@@ -179,6 +173,10 @@ public final class AdminClient implements AutoCloseable {
                 return false;
             }
         });
+    }
+
+    private static List<NodeStatus> parseNodes(JsonNode document) {
+        return List.of(Json.MAPPER.treeToValue(document.path("nodes"), NodeStatus[].class));
     }
 
     private static String formatOperationPath(String id) {

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
         String name,
         String rack,
+        String host,
         String address,
         NodeState state,
         NodeHealth health,
+        long incarnation,
         boolean suspected,
         boolean safeToStop,
         @Nullable Long lastHeartbeatEpoch,

@@ -1,0 +1,60 @@
+package io.epochstore.cli.admin;
+
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.admin.NodeStatus;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * What one run of the operator's command may stop: a host with all of its nodes, or a single node.
+ *
+ * @param nodes all that the command may stop, also those that are not {@code ACTIVE} and so need no maintenance
+ */
+record PatchTarget(String name, List<NodeStatus> nodes) {
+    /** Returns the targets that contain a selected node, rack by rack, since the nodes of a rack share no partition. */
+    static List<PatchTarget> groupNodes(List<NodeStatus> allNodes, List<String> selectedNames, boolean isPerNode) {
+        return allNodes.stream()
+                .filter(node -> node.state() != NodeState.RETIRED)
+                .sorted(Comparator.comparing(NodeStatus::rack))
+                .collect(Collectors.groupingBy(
+                        node -> isPerNode ? node.name() : node.host(), LinkedHashMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(entry -> new PatchTarget(entry.getKey(), entry.getValue()))
+                .filter(target -> !Collections.disjoint(target.listNodeNames(), selectedNames))
+                .toList();
+    }
+
+    static List<String> listActiveNames(List<PatchTarget> targets) {
+        return targets.stream()
+                .flatMap(target -> target.nodes.stream())
+                .filter(node -> node.state() == NodeState.ACTIVE)
+                .map(NodeStatus::name)
+                .toList();
+    }
+
+    List<String> listNodeNames() {
+        return nodes.stream().map(NodeStatus::name).toList();
+    }
+
+    /** Starts {@code script} in sh. Names reach it only as variables, so they stay text. Its output goes to stderr. */
+    Process startScript(String script) {
+        var builder = new ProcessBuilder("sh", "-c", "exec >&2\n" + script)
+                .inheritIO()
+                .redirectInput(new File("/dev/null"));
+        builder.environment().put("EPOCHSTORE_NODES", String.join(" ", listNodeNames()));
+        builder.environment().put("EPOCHSTORE_HOST", nodes.getFirst().host());
+        builder.environment().put("EPOCHSTORE_RACK", nodes.getFirst().rack());
+        try {
+            return builder.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
