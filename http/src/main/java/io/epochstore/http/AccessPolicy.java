@@ -2,11 +2,26 @@ package io.epochstore.http;
 
 import io.epochstore.net.security.Authorizer;
 import io.epochstore.net.security.Role;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** Decides who may use a route, before the request body is read. */
 @FunctionalInterface
 public interface AccessPolicy {
     AccessPolicy PUBLIC = exchange -> {};
+
+    /**
+     * Needs no token, but refuses a request with an {@code Origin} header. Without this, any web page that is open on the
+     * machine could write to a loopback port.
+     */
+    AccessPolicy PUBLIC_EXCEPT_WEB_PAGES = exchange -> {
+        if (exchange.findHeader(HttpHeaderNames.ORIGIN) != null) {
+            throw new HttpException(
+                    HttpResponseStatus.FORBIDDEN,
+                    "FORBIDDEN",
+                    "a server without credentials refuses requests with an Origin header");
+        }
+    };
 
     /** Requires a token with {@code role}, as a bearer token or as the password of basic authentication. */
     static AccessPolicy requireRole(Authorizer authorizer, Role role) {

@@ -48,6 +48,10 @@ class PackageTest {
         runProgram(command, "node", "retire", "node-2");
         assertThat(runProgram(command, "get", digest).stdout()).isEqualTo("frame 0001");
         runProgram(command, "cluster", "stop");
+        assertThat(runProgram("find", fixture.getClusterDirectory(), "-perm", "/go=rwx")
+                        .stdout())
+                .as("files that other users can access")
+                .isEmpty();
 
         assertThat(fixture.getCluster().getManifest().listProcesses())
                 .allMatch(process ->

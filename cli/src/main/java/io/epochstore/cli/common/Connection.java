@@ -48,6 +48,12 @@ public final class Connection {
     @Nullable
     Path caFile;
 
+    @Option(
+            names = "--allow-http",
+            scope = ScopeType.INHERIT,
+            description = "Send the token unencrypted to an http:// URL beyond loopback.")
+    boolean isHttpAllowed;
+
     /**
      * Where a cluster is, and how to authenticate.
      *
@@ -102,6 +108,15 @@ public final class Connection {
         Path resolvedCaFile = caFile != null
                 ? caFile
                 : findVariable("EPOCHSTORE_CA_FILE").map(Path::of).orElse(null);
+        for (URI url : adminUrls) {
+            // A mistyped scheme would otherwise disclose the token of a cluster that uses TLS.
+            if (url.getScheme().equals("http") && !isHttpAllowed && (resolvedCaFile != null || !isLoopback(url))) {
+                throw new CommandException(
+                        ExitCode.USAGE,
+                        "refusing to send the token unencrypted to %s; use https://, or pass --allow-http"
+                                .formatted(url));
+            }
+        }
         return new Target(null, adminUrls, nodeEndpoints, readToken(), resolvedCaFile);
     }
 
@@ -136,6 +151,10 @@ public final class Connection {
                     ExitCode.USAGE, "invalid URL '%s', expected http[s]://HOST:PORT".formatted(text));
         }
         return url;
+    }
+
+    private static boolean isLoopback(URI url) {
+        return url.getHost().matches("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
     }
 
     private static Optional<String> findVariable(String name) {

@@ -5,6 +5,7 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
 import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.net.ListenPolicy;
 import io.epochstore.net.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,14 +83,21 @@ abstract class ProcessSettings {
         return requireValue(ledgerMembers, "ledger");
     }
 
-    /** Returns the credentials, which last as long as the JVM, or null for plain text. */
+    /** Returns the credentials, which last as long as the JVM, or null if the listen address permits plain text. */
     @Nullable
     Credentials loadCredentials() {
+        Credentials credentials;
         try {
-            return credentialsDirectory == null ? null : Credentials.load(credentialsDirectory);
+            credentials = credentialsDirectory == null ? null : Credentials.load(credentialsDirectory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        try {
+            ListenPolicy.resolveAddress(listenHost, 0, credentials, isInsecureAllowed);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+        }
+        return credentials;
     }
 
     void configureLogging(Output output) {

@@ -27,6 +27,8 @@ public record GatewayConfig(
     }
 
     AccessPolicy createAccessPolicy(Role role) {
-        return credentials == null ? AccessPolicy.PUBLIC : AccessPolicy.requireRole(credentials.getAuthorizer(), role);
+        return credentials == null
+                ? AccessPolicy.PUBLIC_EXCEPT_WEB_PAGES
+                : AccessPolicy.requireRole(credentials.getAuthorizer(), role);
     }
 }
