@@ -143,7 +143,7 @@ final class ServerConnection extends FramedConnection {
         if (!roles.contains(requiredRole)) {
             String message = "%s needs role=%s".formatted(request.getClass().getSimpleName(), requiredRole.getKey());
             writeResponse(requestId, new Failure(ErrorCode.UNAUTHORIZED, message));
-        } else if (server.isPastHardLimit()) {
+        } else if (server.isPastHardLimit() && !isLivenessSignal(request)) {
             writeResponse(
                     requestId, new Failure(ErrorCode.OVERLOADED, config.name() + " has too many requests in progress"));
         } else {
@@ -238,6 +238,11 @@ final class ServerConnection extends FramedConnection {
             case Put _, Commit _, StageChunk _ -> Role.WRITE;
             case SyncRequest _, LedgerRequest _, Request.MemberCall _ -> Role.PEER;
         };
+    }
+
+    /** These are answered at once and in a few bytes. Refusing them would make healthy nodes look silent. */
+    private static boolean isLivenessSignal(Request request) {
+        return request instanceof LedgerRequest.Heartbeat || request instanceof LedgerRequest.ProbeMajority;
     }
 
     /** A small request for a large response is charged for it in advance. */

@@ -9,6 +9,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.MassFailure;
 import java.util.BitSet;
 
 /**
@@ -61,6 +62,10 @@ public final class Layout {
             silentIds.set(node.id(), observed.isSilent());
             possibleHomeIds.set(node.id(), state.canBeHome(node));
             availableIds.set(node.id(), node.state() == NodeState.ACTIVE && node.isLive() && observed.isResponsive());
+        }
+        if (MassFailure.isMassSilence(
+                map, nodeId -> isLive(nodeId) && observation.getNode(nodeId).isOverdue())) {
+            silentIds.clear();
         }
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             countPartition(partition);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public record NodeObservation(
 
     public static final NodeObservation UNKNOWN = new NodeObservation(null, 0, false, false, Traffic.NONE);
 
+    private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final NodeStatistics NO_STATISTICS =
             new NodeStatistics(0, 0, 0, 0, 0, 0, ReplicaSet.SIZE, 0, 0, 0, 0, 0, 0);
 
@@ -53,6 +55,11 @@ public record NodeObservation(
 
     public List<Digest> listUnavailableDigests() {
         return lastHeartbeat == null || !isResponsive ? List.of() : lastHeartbeat.unavailableDigests();
+    }
+
+    /** Whether it has missed two heartbeats. Nodes that stop together are all overdue before the first is silent. */
+    public boolean isOverdue() {
+        return heartbeatAgeNanos >= OVERDUE_NANOS;
     }
 
     public boolean isFull() {

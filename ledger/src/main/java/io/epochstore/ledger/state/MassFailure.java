@@ -5,9 +5,11 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Recognizes an outage that is probably one fault, such as a switch or a power feed, and so will probably end with the
@@ -16,6 +18,7 @@ import java.util.TreeMap;
 public final class MassFailure {
     private static final int MAX_DOWN_PERCENT = 10;
     private static final int MAX_INDEPENDENT_FAILURES = 2;
+    private static final int MAX_INDEPENDENT_SILENCES = 8;
 
     private MassFailure() {}
 
@@ -39,6 +42,18 @@ public final class MassFailure {
         boolean isRackDown = downCountsByRack.entrySet().stream()
                 .anyMatch(rack -> rack.getValue() > 1 && !servingRacks.contains(rack.getKey()));
         return isRackDown || (downCount > MAX_INDEPENDENT_FAILURES && 100 * downCount > MAX_DOWN_PERCENT * nodeCount);
+    }
+
+    /**
+     * Whether more than 10% of the nodes, and more than 8, are silent. Overload looks like that. Substituting them would
+     * send every node a large delta, and so silence more nodes; a real outage is handled when they are {@code DOWN}.
+     */
+    public static boolean isMassSilence(ClusterMap map, IntPredicate isSilent) {
+        List<NodeInfo> nodes =
+                map.nodes().stream().filter(MassFailure::isInService).toList();
+        long silentCount =
+                nodes.stream().filter(node -> isSilent.test(node.id())).count();
+        return silentCount > MAX_INDEPENDENT_SILENCES && 100 * silentCount > (long) MAX_DOWN_PERCENT * nodes.size();
     }
 
     /** Whether the node is expected to run and to hold data. */

@@ -150,6 +150,17 @@ class FailureDetectorTest {
     }
 
     @Test
+    void briefSilenceOfManyNodesMakesNoEpoch() {
+        var largeFixture = new CoordinatorFixture(24, 4);
+        long epoch = largeFixture.getState().getEpoch();
+        largeFixture.nodes.values().stream().limit(9).forEach(peer -> peer.reachesLedger = false);
+
+        largeFixture.runSeconds(5);
+
+        assertThat(largeFixture.getState().getEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
     void rackOutageIsNotRepairedUntilAnOperatorDecides() {
         fixture.changeSetting("repair_delay", "5s");
         String[] names = {"node-1", "node-5", "node-9"};
