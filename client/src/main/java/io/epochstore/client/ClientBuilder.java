@@ -19,6 +19,7 @@ public final class ClientBuilder {
     private int threadCount = 1;
     private Duration timeout = ClientConfig.DEFAULT_TIMEOUT;
     private int maxOperationCount = ClientConfig.DEFAULT_MAX_OPERATION_COUNT;
+    private boolean forwardsWrites;
     private @Nullable UUID clusterId;
     private @Nullable ClientCredentials credentials;
     private @Nullable InetAddress localAddress;
@@ -54,6 +55,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Sends each blob once, to a replica that forwards it. For a client whose own link limits its writes. */
+    public ClientBuilder forwardWrites(boolean forwardsWrites) {
+        this.forwardsWrites = forwardsWrites;
+        return this;
+    }
+
     /** Refuses the nodes of any other cluster. By default each thread accepts the first cluster that answers. */
     public ClientBuilder clusterId(UUID clusterId) {
         this.clusterId = clusterId;
@@ -86,7 +93,7 @@ public final class ClientBuilder {
             throw new IllegalArgumentException(
                     "seedCount=%d and threadCount=%d must be positive".formatted(seeds.size(), threadCount));
         }
-        ClientConfig config = new ClientConfig(seeds, timeout, maxOperationCount);
+        ClientConfig config = new ClientConfig(seeds, timeout, maxOperationCount, forwardsWrites);
         return new EpochstoreClient(new LoopPool(
                 threadCount,
                 maxOperationCount,

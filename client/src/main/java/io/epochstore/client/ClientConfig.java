@@ -10,8 +10,11 @@ import java.util.List;
  * @param seeds storage nodes from which to get the first map, and to try when no node of the map answers
  * @param timeout how long an operation on a small blob is retried
  * @param maxOperationCount the operations in flight above which a new one fails with {@code OVERLOADED}
+ * @param forwardsWrites whether the client sends a blob once, to a replica that forwards it. That triples the write rate of
+ *     a client whose own link is the limit. It is off by default because it costs server CPU and a second hop, and a
+ *     silent replica delays the writes that pass through it (journal/write-forwarding.md)
  */
-public record ClientConfig(List<Endpoint> seeds, Duration timeout, int maxOperationCount) {
+public record ClientConfig(List<Endpoint> seeds, Duration timeout, int maxOperationCount, boolean forwardsWrites) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     public static final int DEFAULT_MAX_OPERATION_COUNT = 65_536;
 
@@ -24,6 +27,10 @@ public record ClientConfig(List<Endpoint> seeds, Duration timeout, int maxOperat
     }
 
     public ClientConfig(List<Endpoint> seeds) {
-        this(seeds, DEFAULT_TIMEOUT, DEFAULT_MAX_OPERATION_COUNT);
+        this(seeds, DEFAULT_TIMEOUT, DEFAULT_MAX_OPERATION_COUNT, false);
+    }
+
+    public ClientConfig withWriteForwarding(boolean isEnabled) {
+        return new ClientConfig(seeds, timeout, maxOperationCount, isEnabled);
     }
 }

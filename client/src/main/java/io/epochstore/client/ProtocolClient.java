@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.operation.ExistenceBatch;
+import io.epochstore.client.operation.ForwardedWrite;
 import io.epochstore.client.operation.OperationContext;
 import io.epochstore.client.operation.Transfers;
 import io.epochstore.client.operation.WriteOperation;
@@ -78,7 +79,7 @@ public final class ProtocolClient {
         if (admitWrite(source, callback)) {
             transfers.computeDigest(
                     source,
-                    digest -> WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback),
+                    digest -> startWrite(digest, source, callback),
                     error -> failWrite(source, error, callback));
         }
     }
@@ -95,7 +96,7 @@ public final class ProtocolClient {
      */
     public void put(Digest digest, BlobSource source, Consumer<PutResult> callback) {
         if (admitWrite(source, callback)) {
-            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback);
+            startWrite(digest, source, callback);
         }
     }
 
@@ -146,6 +147,14 @@ public final class ProtocolClient {
             refuseOperation(new Failed(ErrorCode.TOO_LARGE, message), callback);
         } else if (admitOperation(callback)) {
             ExistenceBatch.startBatch(context, digests, callback);
+        }
+    }
+
+    private void startWrite(Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        if (config.forwardsWrites()) {
+            ForwardedWrite.startWrite(context, digest, source, callback);
+        } else {
+            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback);
         }
     }
 

@@ -245,7 +245,7 @@ class WriteTest {
     @Test
     void refusesOperationsPastTheLimit() {
         ProtocolClient client =
-                cluster.createClient("limited", new ClientConfig(cluster.endpoints, Duration.ofSeconds(5), 1));
+                cluster.createClient("limited", new ClientConfig(cluster.endpoints, Duration.ofSeconds(5), 1, false));
         client.put(content, _ -> {});
 
         assertFailed(cluster.<PutResult>await(callback -> client.put(content, callback)), ErrorCode.OVERLOADED);

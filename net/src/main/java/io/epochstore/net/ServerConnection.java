@@ -1,13 +1,11 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
-import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
-import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
-import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
@@ -235,7 +233,7 @@ final class ServerConnection extends FramedConnection {
     private static Role getRequiredRole(Request request) {
         return switch (request) {
             case ReadInline _, Read _, CheckDigests _, GetFreshEpoch _, GetMap _, Ping _ -> Role.READ;
-            case Put _, Commit _, StageChunk _ -> Role.WRITE;
+            case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
             case SyncRequest _, LedgerRequest _, Request.MemberCall _ -> Role.PEER;
         };
     }

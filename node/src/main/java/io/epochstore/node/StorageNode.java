@@ -26,6 +26,7 @@ import io.epochstore.node.membership.ViewPersister;
 import io.epochstore.node.replica.ReadHandler;
 import io.epochstore.node.replica.TrafficMeter;
 import io.epochstore.node.replica.UploadRegistry;
+import io.epochstore.node.replica.WriteForwarder;
 import io.epochstore.node.replica.WriteHandler;
 import io.epochstore.node.sync.BlobFetcher;
 import io.epochstore.node.sync.DamageRepairer;
@@ -66,6 +67,7 @@ public final class StorageNode implements RequestHandler {
     private final ReadHandler readHandler;
     private final WriteHandler writeHandler;
 
+    private final WriteForwarder forwarder;
     private final RepairThrottle throttle;
     private final BlobFetcher fetcher;
     private final LogServer logServer;
@@ -100,6 +102,7 @@ public final class StorageNode implements RequestHandler {
         readHandler = new ReadHandler(context, readMeter, throttle::recordClientLatency);
         writeHandler = new WriteHandler(context, majorityCheck, uploads, writeMeter, throttle::recordClientLatency);
 
+        forwarder = new WriteForwarder(context, this);
         fetcher = new BlobFetcher(context, throttle, uploads::isReceiving);
         logServer = new LogServer(context, namedPartitions);
         announcer = new LogAnnouncer(context, namedPartitions);
@@ -132,6 +135,8 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.CheckDigests check -> readHandler.handleCheckDigests(check, responder);
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);
+            case BlobRequest.Forward forward ->
+                forwarder.forwardWrite(forward.write(), forward.timeoutMillis(), responder);
             case BlobRequest.GetFreshEpoch _ ->
                 majorityCheck.readFreshEpoch(epoch ->
                         responder.accept(epoch == 0 ? majorityCheck.createFailure() : new Response.FreshEpoch(epoch)));

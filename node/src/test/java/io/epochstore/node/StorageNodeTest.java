@@ -10,6 +10,7 @@ import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.Forward;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.ReadInline;
@@ -77,6 +78,23 @@ class StorageNodeTest {
         assertFailure(call(0, new Put(firstEpoch, DIGEST, new byte[1])), ErrorCode.DIGEST_MISMATCH);
         assertFailure(call(3, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NOT_REPLICA);
         assertThat(stores).allMatch(store -> store.getCopyState(DIGEST) == CopyState.ABSENT);
+    }
+
+    @Test
+    void forwardedWriteIsSavedOnlyByTwoAcknowledgments() {
+        Forward forward = new Forward(500, new Put(firstEpoch, DIGEST, CONTENT));
+        assertFailure(call(0, new Forward(500, new Put(firstEpoch - 1, DIGEST, CONTENT))), ErrorCode.STALE_EPOCH);
+
+        network.isolate(getEndpoint(1));
+        network.isolate(getEndpoint(2));
+        assertFailure(call(0, forward), ErrorCode.UNAVAILABLE);
+
+        network.reconnect(getEndpoint(1));
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(call(0, forward))
+                .isInstanceOfSatisfying(
+                        Response.Saved.class, saved -> assertThat(saved.epoch()).isEqualTo(firstEpoch));
+        assertThat(List.of(0, 1)).allMatch(nodeId -> holds(nodeId, DIGEST));
     }
 
     @Test

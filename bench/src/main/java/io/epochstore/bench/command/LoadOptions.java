@@ -11,8 +11,8 @@ import picocli.CommandLine.Option;
 public final class LoadOptions {
     @Option(
             names = "--protocol",
-            paramLabel = "native|http",
-            description = "The Java client or the HTTP API (default: native).")
+            paramLabel = "native|forwarding|http",
+            description = "The Java client, the same with write forwarding, or the HTTP API (default: native).")
     private String protocol = "native";
 
     @Option(
@@ -33,7 +33,8 @@ public final class LoadOptions {
         return Arrays.stream(Protocol.values())
                 .filter(candidate -> candidate.getKey().equalsIgnoreCase(protocol))
                 .findFirst()
-                .orElseThrow(() -> new BenchException("--protocol is '%s', expected native or http", protocol));
+                .orElseThrow(
+                        () -> new BenchException("--protocol is '%s', expected native, forwarding or http", protocol));
     }
 
     /** Leaves a quarter of the CPUs to the garbage collector, the compiler and the hashing of large blobs. */

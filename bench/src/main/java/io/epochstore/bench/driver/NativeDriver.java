@@ -12,19 +12,18 @@ import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The Java client with its default settings, called directly on its loop. */
+/** The Java client, called directly on its loop. */
 public final class NativeDriver implements BlobDriver {
     private final ProtocolClient client;
 
-    public NativeDriver(EventLoop loop, Transport transport, List<Endpoint> seeds) {
-        this.client = new ProtocolClient(loop, transport, new ClientConfig(seeds), _ -> false);
+    public NativeDriver(EventLoop loop, Transport transport, ClientConfig config) {
+        this.client = new ProtocolClient(loop, transport, config, _ -> false);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.epochstore.bench.event.FaultLog;
 import io.epochstore.bench.event.LocalFaults;
 import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.load.Share;
+import io.epochstore.client.ClientConfig;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Transport;
@@ -74,9 +75,12 @@ public final class Generator implements AutoCloseable {
         loops.add(loop);
         Transport transport =
                 access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
-        BlobDriver driver = protocol == Protocol.NATIVE
-                ? new NativeDriver(loop, transport, access.seeds())
-                : new HttpDriver(loop, () -> listGateways(index), access.credentials());
+        BlobDriver driver = protocol == Protocol.HTTP
+                ? new HttpDriver(loop, () -> listGateways(index), access.credentials())
+                : new NativeDriver(
+                        loop,
+                        transport,
+                        new ClientConfig(access.seeds()).withWriteForwarding(protocol == Protocol.FORWARDING));
         return new ClientInstance(index, loop, driver, transport);
     }
 

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** How the client instances talk to the store. */
 public enum Protocol {
     NATIVE,
+    /** The Java client with write forwarding. */
+    FORWARDING,
     HTTP;
 
     public String getKey() {

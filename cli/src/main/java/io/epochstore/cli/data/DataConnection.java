@@ -35,16 +35,15 @@ final class DataConnection {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long a request is retried. Default: 5s.")
     Duration timeout = ClientConfig.DEFAULT_TIMEOUT;
 
-    EpochstoreClient createClient(int threadCount) {
+    ClientBuilder createBuilder() {
         Connection.Target target =
                 seeds.isEmpty() ? connection.resolveTarget() : connection.createRemoteTarget(List.of(), seeds);
         ClientBuilder builder = EpochstoreClient.builder()
                 .seeds(target.nodeEndpoints().isEmpty() ? listNodeEndpoints(target) : target.nodeEndpoints())
-                .threadCount(threadCount)
                 .timeout(timeout);
         Optional.ofNullable(target.clusterId()).ifPresent(builder::clusterId);
         Optional.ofNullable(target.caFile()).ifPresent(caFile -> builder.credentials(caFile, target.token()));
-        return builder.build();
+        return builder;
     }
 
     private static List<Endpoint> listNodeEndpoints(Connection.Target target) {

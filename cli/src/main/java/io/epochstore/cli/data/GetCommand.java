@@ -47,7 +47,7 @@ public final class GetCommand implements Callable<Integer> {
         if (isStdout && output.isJson()) {
             throw new CommandException(ExitCode.USAGE, "--json needs -o FILE, since the blob would be on stdout too");
         }
-        try (EpochstoreClient client = connection.createClient(1)) {
+        try (EpochstoreClient client = connection.createBuilder().build()) {
             if (isStdout) {
                 client.get(blobDigest, new FileOutputStream(FileDescriptor.out));
             } else {

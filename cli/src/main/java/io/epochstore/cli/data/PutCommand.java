@@ -48,6 +48,11 @@ public final class PutCommand implements Callable<Integer> {
             description = "The large files that are uploaded at once. Default: 4.")
     int jobCount = 4;
 
+    @Option(
+            names = "--forward",
+            description = "Send one copy, which a node forwards. Faster if this machine's link is the limit.")
+    boolean forwardsWrites;
+
     @Override
     public Integer call() throws IOException {
         if (jobCount < 1 || jobCount > 64) {
@@ -61,7 +66,11 @@ public final class PutCommand implements Callable<Integer> {
         int threadCount = Math.min(
                 Math.clamp(sources.size(), 1, jobCount), Runtime.getRuntime().availableProcessors());
         List<Uploader.Result> results = new ArrayList<>();
-        try (EpochstoreClient client = connection.createClient(threadCount);
+        try (EpochstoreClient client = connection
+                        .createBuilder()
+                        .threadCount(threadCount)
+                        .forwardWrites(forwardsWrites)
+                        .build();
                 ProgressBar bar = new ProgressBar()) {
             long startNanos = System.nanoTime();
             LongAdder doneBytes = new LongAdder();

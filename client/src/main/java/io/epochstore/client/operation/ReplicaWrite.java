@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and only if the node lacks it continues with a {@link Put} or, above one chunk, with staged chunks and another commit.
  */
 final class ReplicaWrite {
-    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** The last chunk is answered once the whole upload is durable. */
@@ -60,6 +60,11 @@ final class ReplicaWrite {
         this.peer = peer;
         size = operation.source.getSize();
         needsContent = size <= Limits.MAX_INLINE_BYTES;
+    }
+
+    static long getChunkTimeoutNanos(StageChunk chunk) {
+        boolean isLast = chunk.offset() + chunk.content().length == chunk.size();
+        return CHUNK_TIMEOUT_NANOS + (isLast ? chunk.size() * FLUSH_NANOS_PER_BYTE : 0);
     }
 
     Peer getPeer() {
@@ -104,7 +109,7 @@ final class ReplicaWrite {
         state = State.BUSY;
         attemptEpoch = epoch;
         if (!needsContent) {
-            sendWrite(Lane.INTERACTIVE, new Commit(epoch, operation.digest, uploadId));
+            sendWrite(new Commit(epoch, operation.digest, uploadId));
         } else if (size <= Limits.CHUNK_BYTES) {
             operation.source.readChunk(0, (int) size, this::sendContent);
         } else {
@@ -140,16 +145,13 @@ final class ReplicaWrite {
             return;
         }
         switch (result) {
-            case ChunkResult.Chunk(byte[] content) ->
-                sendWrite(
-                        size <= Limits.MAX_INLINE_BYTES ? Lane.INTERACTIVE : Lane.BULK,
-                        new Put(attemptEpoch, operation.digest, content));
+            case ChunkResult.Chunk(byte[] content) -> sendWrite(new Put(attemptEpoch, operation.digest, content));
             case Failed error -> operation.abort(error);
         }
     }
 
-    private void sendWrite(Lane lane, BlobRequest request) {
-        peer.sendRequest(lane, request, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
+    private void sendWrite(BlobRequest.Write request) {
+        peer.sendRequest(request.getLane(), request, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
     }
 
     private void handleWriteResponse(Response response) {
@@ -234,8 +236,7 @@ final class ReplicaWrite {
         public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
             StageChunk request = new StageChunk(stagedUploadId, operation.digest, size, offset, bytes);
             offset += bytes.length;
-            long timeoutNanos = CHUNK_TIMEOUT_NANOS + (offset == size ? size * FLUSH_NANOS_PER_BYTE : 0);
-            peer.sendRequest(Lane.BULK, request, timeoutNanos, response -> {
+            peer.sendRequest(Lane.BULK, request, getChunkTimeoutNanos(request), response -> {
                 if (response instanceof Done) {
                     operation.recordProgress();
                     callback.accept(null);

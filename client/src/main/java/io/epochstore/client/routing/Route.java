@@ -1,5 +1,6 @@
 package io.epochstore.client.routing;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -48,6 +49,11 @@ public final class Route {
 
     public long getEpoch() {
         return map.epoch();
+    }
+
+    /** Returns the index of the current member at which all clients read {@code digest}, so that one node caches it. */
+    public static int getHomeIndex(Digest digest) {
+        return Math.floorMod(digest.word1(), ReplicaSet.SIZE);
     }
 
     public int getPeerCount() {

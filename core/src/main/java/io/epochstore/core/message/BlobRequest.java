@@ -1,7 +1,9 @@
 package io.epochstore.core.message;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.runtime.Lane;
 import java.util.List;
 
 /** A request of a client to a storage node. A node that is behind {@code epoch} catches up before it decides. */
@@ -20,9 +22,20 @@ public sealed interface BlobRequest extends Request {
     @Tag(11)
     record ReadInline(long epoch, Digest digest) implements BlobRequest {}
 
+    /** A step of a write to one replica. */
+    sealed interface Write extends BlobRequest {
+        Digest digest();
+
+        default Lane getLane() {
+            boolean isBulk = this instanceof StageChunk
+                    || (this instanceof Put put && put.content().length > Limits.MAX_INLINE_BYTES);
+            return isBulk ? Lane.BULK : Lane.INTERACTIVE;
+        }
+    }
+
     /** Writes a blob of up to {@link Limits#CHUNK_BYTES} (P3). Answered by {@link Response.Stored}. */
     @Tag(12)
-    record Put(long epoch, Digest digest, byte[] content) implements BlobRequest {}
+    record Put(long epoch, Digest digest, byte[] content) implements Write {}
 
     /**
      * Writes a blob without its content, from the node's own copy or from a completely staged upload. Answered by
@@ -31,7 +44,7 @@ public sealed interface BlobRequest extends Request {
      * @param uploadId 0 if nothing was staged
      */
     @Tag(13)
-    record Commit(long epoch, Digest digest, long uploadId) implements BlobRequest {}
+    record Commit(long epoch, Digest digest, long uploadId) implements Write {}
 
     /**
      * Stages one chunk of a blob that is larger than {@link Limits#CHUNK_BYTES}. Every chunk but the last has that size,
@@ -42,7 +55,7 @@ public sealed interface BlobRequest extends Request {
      * @param uploadId random and not 0
      */
     @Tag(14)
-    record StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) implements BlobRequest {}
+    record StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) implements Write {}
 
     /** Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}. */
     @Tag(15)
@@ -54,4 +67,11 @@ public sealed interface BlobRequest extends Request {
      */
     @Tag(16)
     record GetFreshEpoch() implements BlobRequest {}
+
+    /**
+     * Asks the node to send {@code write} to every live member of the current set. Answered by {@link Response.Saved} once
+     * two have acknowledged it, by {@link Response.Done} once all have staged a chunk, or else by the first failure.
+     */
+    @Tag(17)
+    record Forward(int timeoutMillis, Write write) implements BlobRequest {}
 }

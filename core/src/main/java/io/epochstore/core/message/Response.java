@@ -63,6 +63,10 @@ public sealed interface Response {
     @Tag(14)
     record FreshEpoch(long epoch) implements Response {}
 
+    /** Two members have acknowledged a forwarded write in {@code epoch}. */
+    @Tag(15)
+    record Saved(long epoch, boolean wasPresent) implements Response {}
+
     /** One page for each cursor of the request, in order. */
     @Tag(20)
     record LogPages(long epoch, long incarnation, List<LogPage> pages) implements Response {}

@@ -43,6 +43,10 @@ final class SampleValues {
         if (valueType.isRecord()) {
             return createRecord(valueType);
         }
+        if (valueType.isSealed() && valueType.isInterface()) {
+            List<Class<?>> recordTypes = listRecordTypes(valueType);
+            return createRecord(recordTypes.get(drawIndex(recordTypes.size())));
+        }
         if (valueType.isEnum()) {
             return valueType.getEnumConstants()[drawIndex(valueType.getEnumConstants().length)];
         }

@@ -40,7 +40,8 @@ public final class Client {
         ledgerChecker = checkers.ledger();
         endpoint = Cluster.createEndpoint(name);
         loop = environment.scheduler.createLoop();
-        ClientConfig config = new ClientConfig(cluster.listNodeEndpoints());
+        ClientConfig config = new ClientConfig(cluster.listNodeEndpoints())
+                .withWriteForwarding(loop.getRandom().nextInt(4) == 0);
         client = new ProtocolClient(loop, environment.network.attach(endpoint, loop), config, _ -> false);
     }
 

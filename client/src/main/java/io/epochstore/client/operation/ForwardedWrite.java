@@ -1,0 +1,166 @@
+package io.epochstore.client.operation;
+
+import io.epochstore.client.BlobSink;
+import io.epochstore.client.BlobSource;
+import io.epochstore.client.ChunkResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.PutResult;
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to write through a member that forwards the content to the others, so that the client sends it once. After
+ * any failure a {@link WriteOperation} takes over, and sends the content to the members that lack the blob.
+ */
+public final class ForwardedWrite extends Operation {
+    private static final long SMALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Digest digest;
+    private final BlobSource source;
+    private final Consumer<PutResult> callback;
+    private @Nullable Peer forwarder;
+    private long stagedByteCount;
+
+    private ForwardedWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        super(context, context.writeTicks);
+        this.digest = digest;
+        this.source = source;
+        this.callback = callback;
+    }
+
+    public static void startWrite(
+            OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        new ForwardedWrite(context, digest, source, callback).start();
+    }
+
+    @Override
+    void advance() {
+        if (forwarder != null) {
+            return;
+        }
+        Route route = context.router.findRoute(digest);
+        if (route == null && !isStalled()) {
+            awaitNewMap();
+            return;
+        }
+        forwarder = route == null ? null : chooseForwarder(route);
+        if (forwarder == null) {
+            finish(null);
+        } else {
+            sendFirstRequest();
+        }
+    }
+
+    @Override
+    void handleTick() {
+        advance();
+    }
+
+    /** Once the attempt has begun, the timeouts of its requests end it. */
+    @Override
+    long getDeadlineNanos() {
+        return forwarder == null ? super.getDeadlineNanos() : context.loop.readNanos() + context.timeoutNanos;
+    }
+
+    @Override
+    void handleDeadline(Response.Failure failure) {
+        finish(null);
+    }
+
+    private @Nullable Peer chooseForwarder(Route route) {
+        for (int step = 0; step < ReplicaSet.SIZE; step++) {
+            int index = (Route.getHomeIndex(digest) + step) % ReplicaSet.SIZE;
+            if (!route.isAvoided(index)) {
+                return route.getPeer(index);
+            }
+        }
+        return null;
+    }
+
+    private void sendFirstRequest() {
+        if (source.getSize() <= Limits.MAX_INLINE_BYTES) {
+            sendPut(SMALL_TIMEOUT_NANOS);
+            return;
+        }
+        sendCommit(0, response -> {
+            if (!(response instanceof Response.Failure failure) || failure.code() != ErrorCode.CONTENT_NEEDED) {
+                finish(response);
+            } else if (source.getSize() <= Limits.CHUNK_BYTES) {
+                sendPut(ReplicaWrite.REQUEST_TIMEOUT_NANOS);
+            } else {
+                stageChunks(context.loop.getRandom().nextLong() | 1);
+            }
+        });
+    }
+
+    private void sendPut(long timeoutNanos) {
+        source.readChunk(0, (int) source.getSize(), result -> {
+            if (result instanceof ChunkResult.Chunk(byte[] content)) {
+                sendWrite(new BlobRequest.Put(context.router.getEpoch(), digest, content), timeoutNanos, this::finish);
+            } else {
+                finish(null);
+            }
+        });
+    }
+
+    private void stageChunks(long uploadId) {
+        long size = source.getSize();
+        BlobSink sink = (bytes, written) -> {
+            var chunk = new BlobRequest.StageChunk(uploadId, digest, size, stagedByteCount, bytes);
+            stagedByteCount += bytes.length;
+            sendWrite(
+                    chunk,
+                    ReplicaWrite.getChunkTimeoutNanos(chunk),
+                    response -> written.accept(
+                            response instanceof Response.Done
+                                    ? null
+                                    : new Failed(ErrorCode.UNAVAILABLE, "a member did not stage a chunk")));
+        };
+        new ChunkPipeline(context, source, null, sink, Limits.UPLOAD_WINDOW_CHUNKS).start(0, size, error -> {
+            if (error == null) {
+                sendCommit(uploadId, this::finish);
+            } else {
+                finish(null);
+            }
+        });
+    }
+
+    private void sendCommit(long uploadId, Consumer<Response> handler) {
+        sendWrite(
+                new BlobRequest.Commit(context.router.getEpoch(), digest, uploadId),
+                uploadId == 0 ? SMALL_TIMEOUT_NANOS : ReplicaWrite.REQUEST_TIMEOUT_NANOS,
+                handler);
+    }
+
+    /** The request to a silent member times out on the forwarder before this one does. */
+    private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
+        int memberTimeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+        Objects.requireNonNull(forwarder)
+                .sendRequest(
+                        write.getLane(),
+                        new BlobRequest.Forward(memberTimeoutMillis, write),
+                        timeoutNanos + SMALL_TIMEOUT_NANOS / 2,
+                        handler);
+    }
+
+    private void finish(@Nullable Response response) {
+        markFinished();
+        if (response instanceof Response.Saved(long epoch, boolean wasPresent)) {
+            source.close();
+            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent));
+        } else {
+            context.writeRetryCount++;
+            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback);
+        }
+    }
+}

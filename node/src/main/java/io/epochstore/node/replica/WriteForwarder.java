@@ -1,0 +1,94 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest.Write;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.node.NodeContext;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a client's write to the live members of the current set, this node included. Each member applies P3 to it as if
+ * the client had sent it, so a stale map on this node can only make the write fail.
+ */
+public final class WriteForwarder {
+    /** Covers the sync of the largest blob. */
+    private static final int MAX_TIMEOUT_MILLIS = 600_000;
+
+    private final NodeContext context;
+    private final RequestHandler localHandler;
+
+    public WriteForwarder(NodeContext context, RequestHandler localHandler) {
+        this.context = context;
+        this.localHandler = localHandler;
+    }
+
+    public void forwardWrite(Write write, int timeoutMillis, Consumer<Response> responder) {
+        ClusterMap map = context.view().findMap();
+        if (map == null || !context.view().isRegistered() || !map.hasPlacement()) {
+            responder.accept(context.view().createLagFailure(0));
+            return;
+        }
+        List<NodeInfo> members = map.getAssignment(map.getPartition(write.digest())).current().listNodeIds().stream()
+                .map(map::getNode)
+                .filter(NodeInfo::isLive)
+                .toList();
+        if (members.size() < ReplicaSet.WRITE_QUORUM) {
+            responder.accept(context.view().createFailure(ErrorCode.UNAVAILABLE, "too few replicas are live"));
+            return;
+        }
+        Tally tally = new Tally(members.size(), responder);
+        int selfId = context.view().getSelf().id();
+        for (NodeInfo member : members) {
+            if (member.id() == selfId) {
+                localHandler.handleRequest(write, tally);
+            } else {
+                context.transport()
+                        .sendRequest(
+                                member.endpoint(),
+                                write.getLane(),
+                                write,
+                                TimeUnit.MILLISECONDS.toNanos(Math.clamp(timeoutMillis, 1, MAX_TIMEOUT_MILLIS)),
+                                tally);
+            }
+        }
+    }
+
+    /** Answers at the quorum of acknowledgments, which all have the write's epoch, or else once all members have. */
+    private static final class Tally implements Consumer<Response> {
+        private final Consumer<Response> responder;
+        private int pendingCount;
+        private int storedCount;
+        private int presentCount;
+        private @Nullable Response failure;
+
+        Tally(int memberCount, Consumer<Response> responder) {
+            this.pendingCount = memberCount;
+            this.responder = responder;
+        }
+
+        @Override
+        public void accept(Response response) {
+            pendingCount--;
+            if (response instanceof Response.Stored(long epoch, boolean wasPresent)) {
+                presentCount += wasPresent ? 1 : 0;
+                if (++storedCount == ReplicaSet.WRITE_QUORUM) {
+                    responder.accept(new Response.Saved(epoch, presentCount == storedCount));
+                }
+            } else if (failure == null && response instanceof Response.Failure refusal) {
+                // The client would hold another member's transport error against this node.
+                failure =
+                        refusal.epoch() > 0 ? refusal : new Response.Failure(ErrorCode.UNAVAILABLE, refusal.message());
+            }
+            if (pendingCount == 0 && storedCount < ReplicaSet.WRITE_QUORUM) {
+                responder.accept(failure == null ? Response.DONE : failure);
+            }
+        }
+    }
+}
