@@ -1,6 +1,7 @@
 package io.epochstore.client.operation;
 
 import io.epochstore.client.ClientConfig;
+import io.epochstore.client.routing.RecentReads;
 import io.epochstore.client.routing.Router;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
@@ -22,6 +23,7 @@ public final class OperationContext {
 
     final EventLoop loop;
     final Router router;
+    final RecentReads recentReads = new RecentReads();
     final long timeoutNanos;
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;

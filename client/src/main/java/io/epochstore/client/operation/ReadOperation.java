@@ -33,7 +33,11 @@ final class ReadOperation extends LookupOperation {
     private static final long NOT_PREFERRED_COST = 1L << 36;
     private static final long RANK_COST = 1L << 32;
 
+    /** A blob that is not hot leaves its home node once that has this many pending reads more than twice another's. */
+    private static final long AWAY_FROM_HOME_COST = 8;
+
     private final ReadQuery query;
+    private final boolean isHot;
     private final @Nullable Peer preferredHolder;
     private final BiConsumer<GetResult, @Nullable Peer> callback;
     private @Nullable ReplicaAnswers answers;
@@ -47,6 +51,7 @@ final class ReadOperation extends LookupOperation {
             BiConsumer<GetResult, @Nullable Peer> callback) {
         super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
         this.query = query;
+        isHot = query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest());
         this.preferredHolder = preferredHolder;
         this.callback = callback;
     }
@@ -113,11 +118,11 @@ final class ReadOperation extends LookupOperation {
         }
     }
 
-    /** Asks the unasked node with the lowest cost. The random start spreads a hot blob over its replicas. */
+    /** Asks the unasked node with the lowest cost. Only a hot blob is spread over its replicas, and cached by all. */
     private void askBestNode(ReplicaAnswers current) {
         Route route = current.route;
         int peerCount = route.getPeerCount();
-        int startIndex = context.loop.getRandom().nextInt(ReplicaSet.SIZE);
+        int startIndex = isHot ? context.loop.getRandom().nextInt(ReplicaSet.SIZE) : Route.getHomeIndex(query.digest());
         int bestIndex = -1;
         long bestCost = Long.MAX_VALUE;
         for (int step = 0; step < peerCount; step++) {
@@ -127,7 +132,8 @@ final class ReadOperation extends LookupOperation {
                 long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
-                        + peer.getPendingReadCount();
+                        + peer.getPendingReadCount()
+                        + (isHot || step == 0 ? 0 : AWAY_FROM_HOME_COST + peer.getPendingReadCount());
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestIndex = index;
