@@ -48,6 +48,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing with unread input resets the connection, which can destroy the response before the client reads it. */
     private static final long LINGER_MILLIS = 2000;
 
+    private static final int MAX_PIECE_BYTES = 256 << 10;
+
     private final Router router;
     private final MemoryBudget bodyBudget;
     private final long timeoutNanos;
@@ -183,14 +185,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void writeContent(byte[] content, Runnable onWritten) {
+        writeContentFrom(content, 0, onWritten);
+    }
+
+    /** Netty copies each piece to a direct buffer. A small one comes from its pool, and is still in the CPU's cache. */
+    private void writeContentFrom(byte[] content, int offset, Runnable onWritten) {
+        int length = Math.min(content.length - offset, MAX_PIECE_BYTES);
         getContext()
-                .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(content)))
+                .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(content, offset, length)))
                 .addListener(future -> {
-                    if (future.isSuccess()) {
+                    if (!future.isSuccess()) {
+                        abort();
+                    } else if (offset + length < content.length) {
+                        writeContentFrom(content, offset + length, onWritten);
+                    } else {
                         resetDeadline();
                         onWritten.run();
-                    } else {
-                        abort();
                     }
                 });
     }

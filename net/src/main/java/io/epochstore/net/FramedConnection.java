@@ -6,7 +6,8 @@ import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -26,20 +27,19 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, Limits.CHUNK_BYTES);
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
 
-    private static final int MIN_OUTPUT_BYTES = 4 << 10;
+    /** The reads of a larger frame are chained instead of merged, which would copy the frame as its buffer grows. */
+    private static final int MAX_MERGED_FRAME_BYTES = 128 << 10;
 
-    /** A buffer that reaches this size is handed to the channel, since growing it further would copy it. */
-    private static final int MAX_OUTPUT_BYTES = 128 << 10;
+    private static final int MAX_CHAINED_READS = 1024;
 
     final NettyEventLoop loop;
 
     private final Runnable flushTask = this::flushOutput;
+    private final FrameQueue output = new FrameQueue();
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf input;
-    private @Nullable ByteBuf output;
-    private int outputCapacityHint = MIN_OUTPUT_BYTES;
     private long unsentByteCount;
     private boolean isFlushScheduled;
     private boolean isParsing;
@@ -84,26 +84,12 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (isClosed) {
             return true;
         }
-        if (output == null) {
-            output = ByteBufAllocator.DEFAULT.ioBuffer(outputCapacityHint);
-        }
-        ByteBuf buffer = output;
-        int startIndex = buffer.writerIndex();
-        codec.write(buffer.writeInt(0).writeLong(requestId), body);
-        int frameBytes = buffer.writerIndex() - startIndex - Integer.BYTES;
-        if (frameBytes > maxFrameBytes) {
-            buffer.writerIndex(startIndex);
+        int byteCount = output.addFrame(requestId, codec, body, maxFrameBytes);
+        if (byteCount == FrameQueue.TOO_LARGE) {
             return false;
         }
-        buffer.setInt(startIndex, frameBytes);
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.execute(flushTask);
-        }
-        addUnsentBytes(Integer.BYTES + frameBytes);
-        if (buffer.writerIndex() >= MAX_OUTPUT_BYTES) {
-            writeOutput();
-        }
+        scheduleFlush();
+        addUnsentBytes(byteCount);
         return true;
     }
 
@@ -117,12 +103,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     final void closeSocket() {
         isClosed = true;
         discardInput();
-        if (output != null) {
-            int byteCount = output.readableBytes();
-            output.release();
-            output = null;
-            addUnsentBytes(-byteCount);
-        }
+        addUnsentBytes(-output.clear());
         if (context != null) {
             context.close();
         }
@@ -198,10 +179,21 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext readContext, Object message) {
         ByteBuf bytes = (ByteBuf) message;
-        input = input == null
-                ? bytes
-                : ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(readContext.alloc(), input, bytes);
+        if (input == null) {
+            input = bytes;
+        } else if (input instanceof CompositeByteBuf || isLargeFrame(input)) {
+            input = chainRead(input, bytes);
+        } else {
+            input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(readContext.alloc(), input, bytes);
+        }
         parseFrames();
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext changedContext) {
+        if (changedContext.channel().isWritable() && !output.isEmpty()) {
+            scheduleFlush();
+        }
     }
 
     @Override
@@ -222,24 +214,44 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         handleDisconnect(cause);
     }
 
-    private void flushOutput() {
-        isFlushScheduled = false;
-        if (context != null) {
-            writeOutput();
-            context.flush();
+    private static boolean isLargeFrame(ByteBuf buffer) {
+        return buffer.readableBytes() >= Integer.BYTES && buffer.getInt(buffer.readerIndex()) > MAX_MERGED_FRAME_BYTES;
+    }
+
+    private static ByteBuf chainRead(ByteBuf previous, ByteBuf bytes) {
+        CompositeByteBuf chain = previous instanceof CompositeByteBuf composite
+                ? composite
+                : new CompositeByteBuf(previous.alloc(), true, MAX_CHAINED_READS).addComponent(true, previous);
+        if (bytes.readableBytes() >= bytes.capacity() / 4) {
+            return chain.addComponent(true, bytes);
+        }
+        // A slow sender must not pin a whole receive buffer for every few bytes.
+        chain.addComponent(true, Unpooled.copiedBuffer(bytes));
+        bytes.release();
+        return chain;
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.execute(flushTask);
         }
     }
 
-    private void writeOutput() {
-        ByteBuf buffer = output;
-        if (context == null || buffer == null) {
-            return;
+    /** Writes until the socket is full or one large frame has left. The rest follows after the loop's other work. */
+    private void flushOutput() {
+        isFlushScheduled = false;
+        long flushedBytes = 0;
+        while (context != null && !output.isEmpty() && context.channel().isWritable()) {
+            if (flushedBytes > Limits.CHUNK_BYTES) {
+                scheduleFlush();
+                return;
+            }
+            ByteBuf buffer = output.removeBuffer();
+            int byteCount = buffer.readableBytes();
+            flushedBytes += byteCount;
+            context.writeAndFlush(buffer).addListener(_ -> loop.runGuarded(() -> addUnsentBytes(-byteCount)));
         }
-        output = null;
-        int byteCount = buffer.readableBytes();
-        outputCapacityHint =
-                Math.clamp(Math.max(byteCount, outputCapacityHint * 7 / 8), MIN_OUTPUT_BYTES, MAX_OUTPUT_BYTES);
-        context.write(buffer).addListener(_ -> loop.runGuarded(() -> addUnsentBytes(-byteCount)));
     }
 
     private void addUnsentBytes(long byteCountChange) {

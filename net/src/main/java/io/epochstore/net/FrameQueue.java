@@ -1,0 +1,107 @@
+package io.epochstore.net;
+
+import io.epochstore.core.codec.Codec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded frames of one connection that the channel has not taken yet.
+ *
+ * <p>Small frames share a direct buffer. Bulk content stays in its array, and is copied in pieces when the socket has room,
+ * so that the piece is still in the CPU's cache when the kernel reads it, and no buffer is too large for Netty's pool.
+ */
+final class FrameQueue {
+    static final int TOO_LARGE = -1;
+    private static final int MIN_BUFFER_BYTES = 4 << 10;
+
+    /** A shared buffer that reaches this size takes no more frames, since growing it further would copy it. */
+    private static final int MAX_SHARED_BYTES = 128 << 10;
+
+    private static final int PIECE_BYTES = 256 << 10;
+
+    /** Full shared buffers, which are direct, and the parts of bulk frames, which are not. All precede {@link #shared}. */
+    private final Deque<ByteBuf> parts = new ArrayDeque<>();
+
+    private @Nullable ByteBuf shared;
+    private int capacityHint = MIN_BUFFER_BYTES;
+
+    boolean isEmpty() {
+        return shared == null && parts.isEmpty();
+    }
+
+    /** Returns the bytes queued, or {@link #TOO_LARGE} if the frame would exceed {@code maxFrameBytes}. */
+    <T> int addFrame(long requestId, Codec<T> codec, T body, int maxFrameBytes) {
+        if (SplicingBuffer.hasBulkContent(body)) {
+            return addBulkFrame(requestId, codec, body, maxFrameBytes);
+        }
+        if (shared == null) {
+            shared = ByteBufAllocator.DEFAULT.directBuffer(capacityHint);
+        }
+        ByteBuf buffer = shared;
+        int startIndex = buffer.writerIndex();
+        codec.write(buffer.writeInt(0).writeLong(requestId), body);
+        int frameBytes = buffer.writerIndex() - startIndex - Integer.BYTES;
+        if (frameBytes > maxFrameBytes) {
+            buffer.writerIndex(startIndex);
+            return TOO_LARGE;
+        }
+        buffer.setInt(startIndex, frameBytes);
+        if (buffer.writerIndex() >= MAX_SHARED_BYTES) {
+            closeSharedBuffer();
+        }
+        return Integer.BYTES + frameBytes;
+    }
+
+    /** Removes the next bytes, as a direct buffer that the caller must release. The queue is not empty. */
+    ByteBuf removeBuffer() {
+        if (parts.isEmpty()) {
+            closeSharedBuffer();
+        }
+        if (parts.getFirst().isDirect()) {
+            return parts.removeFirst();
+        }
+        ByteBuf piece = ByteBufAllocator.DEFAULT.directBuffer(PIECE_BYTES, PIECE_BYTES);
+        while (piece.isWritable() && !parts.isEmpty() && !parts.getFirst().isDirect()) {
+            ByteBuf part = parts.getFirst();
+            piece.writeBytes(part, Math.min(part.readableBytes(), piece.writableBytes()));
+            if (!part.isReadable()) {
+                parts.removeFirst().release();
+            }
+        }
+        return piece;
+    }
+
+    /** Drops everything, and returns the number of bytes dropped. */
+    long clear() {
+        closeSharedBuffer();
+        long byteCount = parts.stream().mapToLong(ByteBuf::readableBytes).sum();
+        parts.forEach(ByteBuf::release);
+        parts.clear();
+        return byteCount;
+    }
+
+    private <T> int addBulkFrame(long requestId, Codec<T> codec, T body, int maxFrameBytes) {
+        SplicingBuffer frame = new SplicingBuffer();
+        codec.write(frame.writeInt(0).writeLong(requestId), body);
+        long frameBytes = frame.getTotalByteCount() - Integer.BYTES;
+        if (frameBytes > maxFrameBytes) {
+            return TOO_LARGE;
+        }
+        frame.setInt(0, (int) frameBytes);
+        closeSharedBuffer();
+        parts.addAll(frame.listParts());
+        return Integer.BYTES + (int) frameBytes;
+    }
+
+    private void closeSharedBuffer() {
+        if (shared != null) {
+            capacityHint = Math.clamp(
+                    Math.max(shared.readableBytes(), capacityHint * 7 / 8), MIN_BUFFER_BYTES, MAX_SHARED_BYTES);
+            parts.addLast(shared);
+            shared = null;
+        }
+    }
+}

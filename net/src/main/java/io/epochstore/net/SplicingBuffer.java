@@ -1,0 +1,68 @@
+package io.epochstore.net;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Lane;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An encoding target that keeps a reference to each large array instead of copying it. */
+final class SplicingBuffer extends UnpooledHeapByteBuf {
+    private static final int INITIAL_CAPACITY = 256;
+    private static final int MIN_SPLICED_BYTES = 1024;
+
+    /** {@code bytes} belong before the buffer's byte at {@code index}. */
+    private record Splice(int index, byte[] bytes) {}
+
+    private final List<Splice> splices = new ArrayList<>();
+    private long splicedByteCount;
+
+    SplicingBuffer() {
+        super(UnpooledByteBufAllocator.DEFAULT, INITIAL_CAPACITY, Integer.MAX_VALUE);
+    }
+
+    /** Whether {@code message} has enough blob content to be worth a buffer of this type. */
+    static boolean hasBulkContent(Object message) {
+        return switch (message) {
+            case Response.Content content -> content.bytes().length > Limits.MAX_INLINE_BYTES;
+            case BlobRequest.Write write -> write.getLane() == Lane.BULK;
+            case BlobRequest.Forward forward -> hasBulkContent(forward.write());
+            case Response.Blobs _ -> true;
+            default -> false;
+        };
+    }
+
+    @Override
+    public ByteBuf writeBytes(byte[] bytes) {
+        if (bytes.length < MIN_SPLICED_BYTES) {
+            return super.writeBytes(bytes);
+        }
+        splices.add(new Splice(writerIndex(), bytes));
+        splicedByteCount += bytes.length;
+        return this;
+    }
+
+    long getTotalByteCount() {
+        return writerIndex() + splicedByteCount;
+    }
+
+    /** Returns all that was written, in order, as heap buffers. */
+    List<ByteBuf> listParts() {
+        List<ByteBuf> parts = new ArrayList<>(2 * splices.size() + 1);
+        int startIndex = 0;
+        for (Splice splice : splices) {
+            parts.add(Unpooled.wrappedBuffer(array(), startIndex, splice.index - startIndex));
+            parts.add(Unpooled.wrappedBuffer(splice.bytes));
+            startIndex = splice.index;
+        }
+        if (startIndex < writerIndex()) {
+            parts.add(Unpooled.wrappedBuffer(array(), startIndex, writerIndex() - startIndex));
+        }
+        return parts;
+    }
+}
