@@ -8,6 +8,7 @@ import io.epochstore.core.Limits;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * are hashed and written in order. Uploads, downloads and the hashing of a source are all this pipeline.
  */
 final class ChunkPipeline {
+    private static final int MAX_CHUNKS_PER_HASH_TASK = 3;
+
     /** In the order in which a chunk passes through them. */
     private enum Stage {
         READING,
@@ -153,7 +156,7 @@ final class ChunkPipeline {
                 return;
             }
             if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHED) >= 0) {
-                hashChunk(slot, Objects.requireNonNull(hasher));
+                hashChunks(Objects.requireNonNull(hasher));
             } else if (slot.stage == Stage.HASHED
                     && previousStage.compareTo(Stage.WRITING) >= 0
                     && pendingWriteCount < maxPendingWrites) {
@@ -163,14 +166,23 @@ final class ChunkPipeline {
         }
     }
 
-    private void hashChunk(Slot slot, MessageDigest chunkHasher) {
-        slot.stage = Stage.HASHING;
+    /** Hashes the next chunks that have arrived. The hasher idles between two tasks, so a task takes several. */
+    private void hashChunks(MessageDigest chunkHasher) {
+        List<Slot> slots = window.stream()
+                .dropWhile(slot -> slot.stage != Stage.READ)
+                .takeWhile(slot -> slot.stage == Stage.READ)
+                .limit(MAX_CHUNKS_PER_HASH_TASK)
+                .toList();
+        slots.forEach(slot -> slot.stage = Stage.HASHING);
         context.loop.offload(
                 () -> {
-                    chunkHasher.update(slot.bytes);
+                    slots.forEach(slot -> chunkHasher.update(slot.bytes));
                     return Stage.HASHED;
                 },
-                stage -> setStage(slot, stage));
+                stage -> {
+                    slots.forEach(slot -> slot.stage = stage);
+                    advance();
+                });
     }
 
     private void writeChunk(Slot slot) {

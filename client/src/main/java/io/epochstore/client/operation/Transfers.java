@@ -7,8 +7,8 @@ import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.ErrorCode;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transfers {
     private static final long MAX_ARRAY_BYTES =
             Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 2);
+
+    private static final byte[] NO_BYTES = new byte[0];
 
     private final OperationContext context;
 
@@ -52,7 +54,7 @@ public final class Transfers {
                         BlobSource source = ClusterSource.createSource(context, digest, found, holder);
                         sink.awaitCapacity(error -> {
                             if (error == null) {
-                                streamRange(digest, source, offset, maxLength, sink, new byte[0], callback);
+                                streamRange(digest, source, offset, maxLength, sink, callback);
                             } else {
                                 callback.accept(error);
                             }
@@ -87,12 +89,17 @@ public final class Transfers {
                             .formatted(length, MAX_ARRAY_BYTES)));
             return;
         }
-        ByteBuffer content = ByteBuffer.allocate((int) length);
-        BlobSink sink = (bytes, written) -> {
-            content.put(bytes);
-            written.accept(null);
-        };
-        streamRange(digest, source, offset, maxLength, sink, content.array(), callback);
+        ArraySink sink = new ArraySink((int) length);
+        streamRange(
+                digest,
+                source,
+                offset,
+                maxLength,
+                sink,
+                result -> callback.accept(
+                        result instanceof GetResult.Found found
+                                ? new GetResult.Found(found.size(), sink.content)
+                                : result));
     }
 
     private void streamRange(
@@ -101,7 +108,6 @@ public final class Transfers {
             long offset,
             long maxLength,
             BlobSink sink,
-            byte[] resultContent,
             Consumer<GetResult> callback) {
         long size = source.getSize();
         long length = getRangeLength(source, offset, maxLength);
@@ -112,11 +118,33 @@ public final class Transfers {
                 .start(
                         offset,
                         offset + length,
-                        error -> callback.accept(error == null ? new GetResult.Found(size, resultContent) : error));
+                        error -> callback.accept(error == null ? new GetResult.Found(size, NO_BYTES) : error));
     }
 
     private static long getRangeLength(BlobSource source, long offset, long maxLength) {
         return Math.clamp(source.getSize() - offset, 0, maxLength);
+    }
+
+    /** Joins the chunks of a range. A range of one chunk is not copied. */
+    private static final class ArraySink implements BlobSink {
+        private final int length;
+        private byte[] content = NO_BYTES;
+        private int filledBytes;
+
+        ArraySink(int length) {
+            this.length = length;
+        }
+
+        @Override
+        public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
+            if (filledBytes == 0) {
+                content = bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
+            } else {
+                System.arraycopy(bytes, 0, content, filledBytes, bytes.length);
+            }
+            filledBytes += bytes.length;
+            callback.accept(null);
+        }
     }
 
     /** Withholds the last chunk unless the digest matches, so that a sink never receives a complete wrong blob. */
