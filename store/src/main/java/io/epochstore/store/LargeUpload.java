@@ -8,6 +8,7 @@ import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -169,11 +170,13 @@ final class LargeUpload implements BlobStore.Upload {
         if (file == null) {
             file = context.disk().openOrCreateFile(fileName);
         }
+        List<byte[]> parts = new ArrayList<>();
         for (Chunk chunk : chunks) {
             RecordFormat.Content content = new RecordFormat.Content(chunk.bytes(), writeTimeMillis);
-            byte[] header = context.format().encodeChunkHeader(digest, chunk.index(), content);
-            file.write(RecordFormat.getChunkPosition(chunk.index()), header, chunk.bytes());
+            parts.add(context.format().encodeChunkHeader(digest, chunk.index(), content));
+            parts.add(chunk.bytes());
         }
+        file.write(RecordFormat.getChunkPosition(chunks.getFirst().index()), parts.toArray(byte[][]::new));
         if (containsLastChunk(chunks)) {
             file.sync();
             file.close();

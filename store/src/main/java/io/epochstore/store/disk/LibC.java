@@ -34,6 +34,7 @@ enum LibC {
     SYNC_FILE_RANGE("sync_file_range"),
     STATX("statx");
 
+    static final int EINVAL = 22;
     static final int EOPNOTSUPP = 95;
 
     private static final int ENOENT = 2;

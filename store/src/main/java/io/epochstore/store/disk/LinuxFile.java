@@ -8,9 +8,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 
-/** A file that uses the system calls which Java lacks: non-blocking reads, hole punching and cache advice. */
+/** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
 final class LinuxFile implements DiskFile {
     private static final int O_RDWR_CLOEXEC = 0x2 | 0x80000;
+    private static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
     private static final int RWF_NOWAIT = 0x8;
     private static final int FADV_RANDOM = 1;
     private static final int FADV_DONTNEED = 4;
@@ -24,6 +25,11 @@ final class LinuxFile implements DiskFile {
     private static final int MAX_BUFFER_BYTES = (1 << 20) + 4096;
 
     private static final int WRITE_UNIT_BYTES = 512 << 10;
+    private static final int BLOCK_BYTES = 4096;
+    private static final int MIN_DIRECT_PART_BYTES = 256 << 10;
+    private static final int DIRECT_UNIT_BYTES = (2 << 20) + BLOCK_BYTES;
+    private static final int UNUSABLE = -1;
+    private static final int NOT_OPENED = -2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     /** One thread's native memory. */
@@ -32,6 +38,15 @@ final class LinuxFile implements DiskFile {
         final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
+
+        private MemorySegment directBuffer = MemorySegment.NULL;
+
+        MemorySegment getDirectBuffer() {
+            if (directBuffer.byteSize() == 0) {
+                directBuffer = Arena.ofAuto().allocate(DIRECT_UNIT_BYTES, BLOCK_BYTES);
+            }
+            return directBuffer;
+        }
 
         MemorySegment getBuffer(int length) {
             if (buffer.byteSize() < length) {
@@ -43,6 +58,9 @@ final class LinuxFile implements DiskFile {
 
     private final Path path;
     private volatile int descriptor;
+
+    /** The same file with {@code O_DIRECT}, opened by the first write that needs it. One thread writes at a time. */
+    private volatile int directDescriptor = NOT_OPENED;
 
     LinuxFile(Path path) throws IOException {
         this.path = path;
@@ -102,16 +120,66 @@ final class LinuxFile implements DiskFile {
     @Override
     public void write(long position, byte[]... parts) throws IOException {
         PartCursor cursor = new PartCursor(parts);
-        boolean isLarge = cursor.getRemainingBytes() > WRITE_UNIT_BYTES;
-        for (long next = position; cursor.getRemainingBytes() > 0; ) {
+        long next = position;
+        if (isMostlyLargeParts(parts, cursor.getRemainingBytes()) && openDirectDescriptor()) {
+            // A partial block at either end goes through the page cache, which merges it with the adjacent record.
+            next = writeBuffered(cursor, next, -next & (BLOCK_BYTES - 1));
+            next = writeDirect(cursor, next, cursor.getRemainingBytes() & -BLOCK_BYTES);
+        }
+        writeBuffered(cursor, next, cursor.getRemainingBytes());
+    }
+
+    /** Whether a write should bypass the page cache, where it would cost CPU time and displace many small blobs. */
+    private static boolean isMostlyLargeParts(byte[][] parts, long totalBytes) {
+        long largeBytes = 0;
+        for (byte[] part : parts) {
+            largeBytes += part.length >= MIN_DIRECT_PART_BYTES ? part.length : 0;
+        }
+        return largeBytes > totalBytes / 8 * 7 && largeBytes > 0;
+    }
+
+    /** Returns false if the file system has no direct I/O. */
+    private boolean openDirectDescriptor() {
+        if (directDescriptor == NOT_OPENED) {
+            // Not by its path, which may have been renamed.
+            try (Arena arena = Arena.ofConfined()) {
+                long link = arena.allocateFrom("/proc/self/fd/" + descriptor).address();
+                directDescriptor = Math.max(UNUSABLE, LibC.OPEN.call(link, O_RDWR_CLOEXEC | O_DIRECT, 0, 0, 0));
+            }
+        }
+        return directDescriptor >= 0;
+    }
+
+    /** Writes whole blocks, and returns the position after them. */
+    private long writeDirect(PartCursor cursor, long position, long byteCount) throws IOException {
+        MemorySegment buffer = SCRATCH.get().getDirectBuffer();
+        for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
+            int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
+            cursor.copyToBuffer(buffer, length);
+            int result = LibC.PWRITE.call(directDescriptor, buffer.address(), length, next, 0);
+            // EINVAL means that the device needs another alignment. The page cache takes that, and a short write's
+            // rest.
+            int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITE.checkResult(result, path);
+            writeFully(buffer.address() + writtenBytes, length - writtenBytes, next + writtenBytes);
+        }
+        return position + byteCount;
+    }
+
+    private void writeFully(long address, int length, long position) throws IOException {
+        for (int offset = 0; offset < length; ) {
+            offset += callChecked(LibC.PWRITE, descriptor, address + offset, length - offset, position + offset);
+        }
+    }
+
+    /** Writes through the page cache, and returns the position after the bytes. */
+    private long writeBuffered(PartCursor cursor, long position, long byteCount) throws IOException {
+        boolean isLarge = byteCount > WRITE_UNIT_BYTES;
+        for (long next = position; next < position + byteCount; ) {
             int unitRemainder = WRITE_UNIT_BYTES - (isLarge ? (int) (next % WRITE_UNIT_BYTES) : 0);
-            int length = (int) Math.min(unitRemainder, cursor.getRemainingBytes());
+            int length = (int) Math.min(unitRemainder, position + byteCount - next);
             MemorySegment buffer = SCRATCH.get().getBuffer(length);
             cursor.copyToBuffer(buffer, length);
-            for (int offset = 0; offset < length; ) {
-                offset +=
-                        callChecked(LibC.PWRITE, descriptor, buffer.address() + offset, length - offset, next + offset);
-            }
+            writeFully(buffer.address(), length, next);
             next += length;
             if (isLarge && length == unitRemainder) {
                 // The device writes this unit while the next is copied, and the final sync has little left to do.
@@ -123,6 +191,7 @@ final class LinuxFile implements DiskFile {
                         SYNC_FILE_RANGE_WRITE);
             }
         }
+        return position + byteCount;
     }
 
     @Override
@@ -151,6 +220,10 @@ final class LinuxFile implements DiskFile {
         int closing = descriptor;
         if (closing >= 0) {
             descriptor = -1;
+            if (directDescriptor >= 0) {
+                LibC.CLOSE.call(directDescriptor, 0, 0, 0, 0);
+            }
+            directDescriptor = UNUSABLE;
             callChecked(LibC.CLOSE, closing, 0, 0, 0);
         }
     }
