@@ -3,6 +3,7 @@ package io.epochstore.node.replica;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.BlobRequest.Write;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
@@ -46,7 +47,8 @@ public final class WriteForwarder {
         Tally tally = new Tally(members.size(), responder);
         int selfId = context.view().getSelf().id();
         for (NodeInfo member : members) {
-            if (member.id() == selfId) {
+            // Every acknowledgment is a response on the wire, where the simulator checks it. A chunk has none.
+            if (member.id() == selfId && write instanceof StageChunk) {
                 localHandler.handleRequest(write, tally);
             } else {
                 context.transport()
