@@ -26,7 +26,7 @@ final class BatchTransfer {
 
     void start() {
         long byteCount = entries.stream().mapToLong(LogPage.Entry::size).sum();
-        route.scheduler().submit(route.liveCopies(), byteCount, completion -> {
+        route.scheduler().submit(route.partition(), byteCount, completion -> {
             var countdown = new Countdown(() -> {
                 completion.run();
                 callback.accept(result);

@@ -52,8 +52,9 @@ public final class BlobFetcher {
 
     public BlobFetcher(NodeContext context, RepairThrottle throttle, Predicate<Digest> isReceiving) {
         this.context = context;
-        this.scheduler = new TransferScheduler(context.loop(), throttle);
+        this.scheduler = new TransferScheduler(context.loop(), throttle, this::countLiveCopies);
         this.isReceiving = isReceiving;
+        context.view().addListener(map -> scheduler.refreshPriorities());
     }
 
     /** Returns the bytes fetched for backfill and repair. */
@@ -133,6 +134,11 @@ public final class BlobFetcher {
         countdown.decrement();
     }
 
+    private int countLiveCopies(int partition) {
+        ClusterMap map = context.view().getMap();
+        return map.countLiveCopies(map.getAssignment(partition));
+    }
+
     private boolean isDoubtful(NodeInfo source) {
         Long failureNanos = sourceFailureNanos.get(source.id());
         return source.health() != NodeHealth.UP
@@ -185,16 +191,14 @@ public final class BlobFetcher {
                 finish();
                 return;
             }
-            ClusterMap map = context.view().getMap();
-            NodeInfo source = pickSource(map);
+            NodeInfo source = pickSource(context.view().getMap());
             if (source == null) {
                 recordUnavailable(lacking);
                 finish();
                 return;
             }
             triedSourceIds.add(source.id());
-            var route = new TransferRoute(
-                    context, scheduler, partition, map.countLiveCopies(map.getAssignment(partition)), source, this);
+            var route = new TransferRoute(context, scheduler, partition, source, this);
             Consumer<WriteResult> completion = result -> {
                 if (result == WriteResult.OK || result == WriteResult.DIGEST_MISMATCH) {
                     tryNextSource();

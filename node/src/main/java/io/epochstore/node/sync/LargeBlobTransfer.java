@@ -42,7 +42,7 @@ final class LargeBlobTransfer {
         long offset = nextOffset;
         int length = ChunkedUpload.getChunkLength(entry.size(), offset);
         nextOffset += length;
-        route.scheduler().submit(route.liveCopies(), length, completion -> {
+        route.scheduler().submit(route.partition(), length, completion -> {
             if (isFinished || !route.isStorable()) {
                 completion.run();
                 abort(WriteResult.OK);

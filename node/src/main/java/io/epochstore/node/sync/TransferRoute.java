@@ -14,7 +14,6 @@ record TransferRoute(
         NodeContext context,
         TransferScheduler scheduler,
         int partition,
-        int liveCopies,
         NodeInfo source,
         BlobFetcher.Observer observer) {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -3,8 +3,10 @@ package io.epochstore.node.sync;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.IntUnaryOperator;
 
 /** Starts blob transfers in order of live copies, within a concurrency limit and the {@link RepairThrottle}. */
 final class TransferScheduler {
@@ -15,24 +17,37 @@ final class TransferScheduler {
         void start(Runnable completion);
     }
 
-    private record Entry(int liveCopies, long sequence, long byteCount, Transfer transfer) {}
+    private record Entry(int partition, int liveCopies, long sequence, long byteCount, Transfer transfer) {}
 
     private final EventLoop loop;
     private final RepairThrottle throttle;
+    private final IntUnaryOperator liveCopiesByPartition;
     private final Queue<Entry> queue =
             new PriorityQueue<>(Comparator.comparingInt(Entry::liveCopies).thenComparingLong(Entry::sequence));
     private long nextSequence;
     private int activeCount;
     private boolean isDispatchScheduled;
 
-    TransferScheduler(EventLoop loop, RepairThrottle throttle) {
+    TransferScheduler(EventLoop loop, RepairThrottle throttle, IntUnaryOperator liveCopiesByPartition) {
         this.loop = loop;
         this.throttle = throttle;
+        this.liveCopiesByPartition = liveCopiesByPartition;
     }
 
-    void submit(int liveCopies, long byteCount, Transfer transfer) {
-        queue.add(new Entry(liveCopies, nextSequence++, byteCount, transfer));
+    void submit(int partition, long byteCount, Transfer transfer) {
+        enqueue(partition, nextSequence++, byteCount, transfer);
         scheduleDispatch(0);
+    }
+
+    /** Orders the queued transfers by their partitions' present live copies, which a new map may have changed. */
+    void refreshPriorities() {
+        List<Entry> entries = List.copyOf(queue);
+        queue.clear();
+        entries.forEach(entry -> enqueue(entry.partition, entry.sequence, entry.byteCount, entry.transfer));
+    }
+
+    private void enqueue(int partition, long sequence, long byteCount, Transfer transfer) {
+        queue.add(new Entry(partition, liveCopiesByPartition.applyAsInt(partition), sequence, byteCount, transfer));
     }
 
     private void scheduleDispatch(long delayNanos) {
