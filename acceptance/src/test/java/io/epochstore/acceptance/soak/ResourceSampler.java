@@ -1,0 +1,104 @@
+package io.epochstore.acceptance.soak;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.admin.NodeStatus;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Samples the gauges, from outside the process where the operating system knows them. Prints every sample. */
+final class ResourceSampler {
+    private static final Path JCMD = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+
+    private final ClusterFixture fixture;
+    private final LoadedCluster cluster;
+    private final Map<String, Series> seriesByKey = new LinkedHashMap<>();
+    private final AtomicInteger maxPreviousSetCount = new AtomicInteger();
+
+    ResourceSampler(ClusterFixture fixture, LoadedCluster cluster) {
+        this.fixture = fixture;
+        this.cluster = cluster;
+        cluster.observer()
+                .addMapListener(map -> map.assignments()
+                        .forEach(assignment -> maxPreviousSetCount.accumulateAndGet(
+                                assignment.previous().size(), Math::max)));
+    }
+
+    Collection<Series> listSeries() {
+        return seriesByKey.values();
+    }
+
+    void sampleCluster() {
+        long copyCount = cluster.admin().listNodes().stream()
+                .filter(node -> node.state() != NodeState.RETIRED)
+                .mapToLong(NodeStatus::blobCount)
+                .sum();
+        long surplusCount = copyCount - 3L * cluster.load().listSavedBlobs().size();
+        addSample("cluster", Gauge.SURPLUS_COPIES_PERMILLE, 1000 * surplusCount / copyCount);
+        addSample(
+                "cluster",
+                Gauge.UNSETTLED_PARTITIONS,
+                cluster.admin().getStatus().unsettledPartitions());
+        addSample("cluster", Gauge.MAX_PREVIOUS_SETS, maxPreviousSetCount.getAndSet(0));
+    }
+
+    void sampleNode(String name) throws IOException, InterruptedException {
+        String metrics = new String(
+                fixture.sendRequest(fixture.createRequest(name, "/metrics")).body(), StandardCharsets.UTF_8);
+        sampleProcess(name, extractNumber(metrics, "^epochstore_node_used_bytes\\S* (\\S+)"));
+        addSample(
+                name,
+                Gauge.RECLAIMABLE_KIB,
+                extractNumber(metrics, "^epochstore_node_reclaimable_bytes\\S* (\\S+)") >> 10);
+    }
+
+    void sampleProcess(String name, long contentBytes) throws IOException {
+        String dataDirectory =
+                cluster.processes().getManifest().getProcess(name).dataDir();
+        long allocatedKib = extractNumber(runProgram("du", "-sk", dataDirectory), "^(\\d+)");
+        addSample(name, Gauge.DISK_OVERHEAD_KIB, allocatedKib - (contentBytes >> 10));
+
+        String pid = Long.toString(
+                cluster.processes().findProcess(name).orElseThrow().pid());
+        String status = Files.readString(Path.of("/proc", pid, "status"));
+        addSample(name, Gauge.RESIDENT_KIB, extractNumber(status, "^RssAnon:\\s+(\\d+)"));
+        addSample(name, Gauge.THREADS, extractNumber(status, "^Threads:\\s+(\\d+)"));
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc", pid, "fd"))) {
+            addSample(name, Gauge.FILE_DESCRIPTORS, descriptors.count());
+        }
+
+        String histogram = runProgram(JCMD.toString(), pid, "GC.class_histogram");
+        addSample(name, Gauge.LIVE_HEAP_KIB, extractNumber(histogram, "^Total\\s+\\d+\\s+(\\d+)") >> 10);
+    }
+
+    private void addSample(String subject, Gauge gauge, long value) {
+        seriesByKey
+                .computeIfAbsent(subject + " " + gauge, _ -> new Series(subject, gauge))
+                .addSample(value);
+        System.out.printf("sample %s %s %d%n", subject, gauge, value);
+    }
+
+    /** Ignores the exit code, since {@code du} fails if a file is deleted while it runs. */
+    private static String runProgram(String... command) {
+        return Commands.runProcess(new ProcessBuilder(command)).stdout();
+    }
+
+    private static long extractNumber(String text, String pattern) {
+        Matcher matcher = Pattern.compile(pattern, Pattern.MULTILINE).matcher(text);
+        if (!matcher.find()) {
+            throw new IllegalStateException("no match of pattern=%s in: %s".formatted(pattern, text));
+        }
+        return (long) Double.parseDouble(matcher.group(1));
+    }
+}

@@ -1,0 +1,64 @@
+package io.epochstore.acceptance.soak;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.core.settings.Unit;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Verified load under continuous churn, in which no resource may grow without bound. {@code bin/soak} runs it. */
+@EnabledIfSystemProperty(named = SoakTest.DURATION_PROPERTY, matches = ".+")
+class SoakTest {
+    static final String DURATION_PROPERTY = "epochstore.soak.duration";
+
+    /** {@link Series} needs a sample in each third of the run. */
+    private static final int MIN_ROUND_COUNT = 3;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @Test
+    @Timeout(value = 30, unit = TimeUnit.DAYS)
+    void keepsResourcesBoundedUnderChurn() throws IOException, InterruptedException {
+        long durationNanos = Unit.DURATION.parseValue(System.getProperty(DURATION_PROPERTY));
+        // The heap is resident from the start, so that growth of the resident size is growth of native memory.
+        LoadedCluster cluster = LoadedCluster.start(
+                fixture,
+                LoadedCluster.createOptions()
+                        .setNodeCount(8)
+                        .addJvmOption("-Xms256m")
+                        .addJvmOption("-XX:+AlwaysPreTouch"));
+        var churn = new Churn(cluster);
+        var sampler = new ResourceSampler(fixture, cluster);
+
+        long startNanos = System.nanoTime();
+        for (int round = 1; round <= MIN_ROUND_COUNT || System.nanoTime() - startNanos < durationNanos; round++) {
+            churn.runRound();
+            System.out.printf(
+                    "round=%d elapsed_s=%d epoch=%d %s%n",
+                    round,
+                    TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                    cluster.observer().getLatestMap().epoch(),
+                    cluster.load().formatSummary());
+            sampler.sampleCluster();
+            sampler.sampleProcess(churn.getPermanentMember(), 0);
+            for (String name : churn.listPermanentNodes()) {
+                sampler.sampleNode(name);
+            }
+        }
+
+        sampler.listSeries().forEach(System.out::println);
+        cluster.load().stop();
+        cluster.verifyRecovery();
+        assertThat(sampler.listSeries())
+                .filteredOn(series -> !series.isBounded())
+                .as("the gauges that grew from the second third of the run to the last")
+                .isEmpty();
+    }
+}
