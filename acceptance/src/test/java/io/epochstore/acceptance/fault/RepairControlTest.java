@@ -13,6 +13,7 @@ import io.epochstore.client.OperationFailedException;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.Polling;
 import io.epochstore.launcher.admin.AdminException;
@@ -115,6 +116,22 @@ class RepairControlTest {
     }
 
     @Test
+    void cancelledAddCanBeSubmittedAgain() {
+        String name = cluster.processes().spawnNodes(1).getFirst();
+        setBudget("repair_node_rate", "0");
+        Operation addition = cluster.submitOperation(OperationType.ADD, name);
+        cluster.waitForBlocker(addition, "REPAIR_PAUSED");
+
+        assertThat(cluster.admin().cancelOperation(addition.id()).state()).isEqualTo(Operation.State.CANCELLED);
+
+        setBudget("repair_node_rate", UNLIMITED_RATE);
+        cluster.verifyRecovery();
+        cluster.runOperation(OperationType.ADD, name);
+        assertThat(countNamedPartitions(name)).isPositive();
+        cluster.runOperation(OperationType.RETIRE, name);
+    }
+
+    @Test
     void expiredMaintenanceIsRepairedWithoutTheNode() {
         cluster.runOperation(OperationType.MAINTENANCE, "node-3");
         cluster.processes().stopProcess("node-3");
@@ -186,12 +203,13 @@ class RepairControlTest {
     /** Returns once every node has adopted the setting. */
     private static void setBudget(String key, String rate) {
         cluster.admin().updateSettings(Map.of(key, rate));
-        long epoch = cluster.observer().getCurrentMap().epoch();
+        ClusterMap map = cluster.observer().getCurrentMap();
         Polling.waitUntil(
-                "all nodes to adopt epoch=" + epoch,
+                "all nodes to adopt " + map,
                 TIMEOUT,
-                () -> cluster.listNodeNames().stream()
-                        .allMatch(name -> cluster.observer().getReportedEpoch(name) >= epoch));
+                () -> map.nodes().stream()
+                        .filter(NodeInfo::isLive)
+                        .allMatch(node -> cluster.observer().getReportedEpoch(node.name()) >= map.epoch()));
     }
 
     private static int countNamedPartitions(String nodeName) {
