@@ -1,0 +1,49 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulator checks the protocol, but not Ratis, sockets, signals, files or the launcher. The promises also need tests on
+real processes, and those must pass on 2 busy cores, where any assertion on latency fails sooner or later.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| Load | `BackgroundLoad`, on the public client and the benchmark's `BlobContent` | The benchmark's generator follows a fixed timeline, and a test waits for conditions |
+| Operation timeout | 60 s, not the product's 5 s; the worst latency is printed | Worst case seen: 98 ms on 32 shared cores, but 5.3 s with 40 nodes on 2 cores |
+| Evidence for copies | Ask the nodes (`CopyAudit`) | The ledger counts a partition without a cover as one copy even after it has been copied |
+| Old maps | `HeldMapWriter` sends raw writes | The real client fetches the new map after its first refusal, so it cannot be held |
+| Timers and budgets | Only lower bounds on time | A slow machine cannot break them |
+| Order of repair | Count the blobs that overtake a single-copy blob on its target, at 16 KiB/s a node | Independent of CPU speed |
+
+## Findings
+
+**A queued transfer kept its old priority.** `TransferScheduler` read a partition's live copies when a transfer was queued.
+If two holders then failed, the last copy waited behind the drain that was already queued, and still yielded to client
+latency. This was found by reading the code for `DrainWithFailuresTest`, which reaches it only if the partition was already
+moving. The queue is now reordered on each map; `TransferSchedulerTest` is the regression test.
+
+**Does the test notice a wrong order?** With the queue changed to first in, first out, it fails: 72 blobs overtook a
+single-copy blob, against a limit of 12, and the time below 2 copies was 33.8 s instead of 12.9 s.
+
+**A wrong guess.** The first version killed two nodes from one `add`, and no blob was left with one copy. The test now kills
+one original and one added node, with 2,048 partitions, and still asserts that such blobs exist.
+
+**Two permanent failures need an operator.** Partitions that both killed nodes shared are copied at once, but they have no
+cover (P5). They settle only after `declare_loss`, and until then a read of an absent blob there is `UNAVAILABLE`. The
+load therefore looks up no absent digests in that interval.
+
+**Unexplained.** One run of the minority test took 107 s, at a load average of 150. The next three took 33 to 36 s, two of
+them on 2 cores, and showed no stall in any step.
+
+## Figures
+
+One run each, on a 32-core machine that other work kept at a load average of 40 to 130. No answer was wrong and no
+operation failed.
+
+| Case | Result |
+|---|---|
+| 3 pauses of 3 s | 0 epochs, 0 bytes moved, 596 writes during the pauses, worst latency 98 ms |
+| 10 of 40 drain, 2 killed | 25 blobs with one copy, for 12.9 s, of which `down_timeout` is 10 s. On 2 cores: 22 blobs, 16.0 s |
+| Held maps | 20 placement changes in 80 epochs; 338 writes saved, 2,797 met `STALE_EPOCH` |
+| Patching 5 nodes | 4,339,234 bytes moved for 4,351,985 missed |
