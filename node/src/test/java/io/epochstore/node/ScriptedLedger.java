@@ -40,6 +40,9 @@ final class ScriptedLedger {
     int probeCount;
     int probeSpacingMicros = 1000;
 
+    /** Whether the members answer probes as they do between their start and their admission. */
+    boolean isStarting;
+
     private final MapHistory history = new MapHistory();
 
     ScriptedLedger(Scheduler scheduler, SimulatedNetwork network) {
@@ -73,7 +76,7 @@ final class ScriptedLedger {
                 new Response.ProbeAck(
                         member.name(),
                         new LedgerMembership(1, MEMBERS, List.of()),
-                        getEpoch(),
+                        isStarting ? 0 : getEpoch(),
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
                         probeSpacingMicros);

@@ -129,6 +129,16 @@ class StorageNodeTest {
     }
 
     @Test
+    void countsNoLedgerMemberThatHasNotCaughtUp() {
+        ledger.isStarting = true;
+        assertFailure(call(0, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NO_QUORUM);
+
+        ledger.isStarting = false;
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+    }
+
+    @Test
     void givesNoFreshEpochWhileTheLedgerHasUnappliedEntries() {
         assertThat(call(0, new GetFreshEpoch())).isEqualTo(new FreshEpoch(firstEpoch));
         ledger.unappliedEntryCount = 1;

@@ -191,7 +191,8 @@ public final class MajorityCheck {
         }
         member.isBusy = false;
         member.lastAck = ack;
-        if (ack.memberName().equals(endpoint.name())) {
+        // Until it has caught up, a process may have an empty or old disk, and so may not be a voter at all.
+        if (ack.epoch() > 0 && ack.memberName().equals(endpoint.name())) {
             member.ackedSequence = member.sentSequence;
         }
         spacingNanos = TimeUnit.MICROSECONDS.toNanos(ack.minSpacingMicros());
