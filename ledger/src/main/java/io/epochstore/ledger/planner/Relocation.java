@@ -2,6 +2,7 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
@@ -104,6 +105,31 @@ final class Relocation {
             if (newHomeId != NO_NODE) {
                 plan.addMove(Move.Kind.REBALANCE, partition, slot, newHomeId);
             }
+        } else if (layout.getSurplus(memberId) > 0 && isFullAndUnsynced(partition, memberId)) {
+            relieveFullNode(partition, slot, memberId);
+        }
+    }
+
+    private boolean isFullAndUnsynced(int partition, int memberId) {
+        Assignment assignment = layout.getAssignment(partition);
+        return !assignment.isSettled()
+                && layout.isAvailable(memberId)
+                && layout.getObservation().getNode(memberId).isFull()
+                && assignment.getSyncedEpoch(memberId)
+                        < assignment.previous().getLast().endEpoch();
+    }
+
+    /**
+     * A full node cannot store the blobs that it lacks, so its partitions cannot settle, and the balancer moves only
+     * settled ones. This makes the same kind of move without waiting.
+     */
+    private void relieveFullNode(int partition, int slot, int fullNodeId) {
+        int newHomeId = selector.selectHome(partition, slot);
+        if (newHomeId != NO_NODE
+                && layout.getSurplus(newHomeId) < 0
+                && layout.computeHomePenalty(partition, slot, newHomeId)
+                        <= layout.computeHomePenalty(partition, slot, fullNodeId)) {
+            plan.addMoveInWave(Move.Kind.REBALANCE, partition, slot, newHomeId);
         }
     }
 }

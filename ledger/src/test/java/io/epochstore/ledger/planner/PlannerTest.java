@@ -151,6 +151,22 @@ class PlannerTest {
         assertThat(fixture.freeBytesByName.keySet()).allMatch(name -> fixture.getLoad(name) < 100);
     }
 
+    /** The node never reports, as if it lacked a blob of each partition and had no space for it. */
+    @Test
+    void addedNodesRelieveAFullNodeWhosePartitionsCannotSettle() {
+        LedgerFixture fixture = LedgerFixture.createCluster(3, 3);
+        String fullName = fixture.getMemberName(0, 0);
+        fixture.freeBytesByName.put(fullName, 0L);
+        fixture.restartNode(fullName);
+        int oldLoad = fixture.getLoad(fullName);
+        assertThat(fixture.applyPlan()).isEmpty();
+
+        fixture.submitOperation(OperationType.ADD, fixture.registerNodes(3, 3).toArray(String[]::new));
+
+        assertThat(fixture.applyPlan()).isNotEmpty().allMatch(move -> move.kind() == Move.Kind.REBALANCE);
+        assertThat(fixture.getLoad(fullName)).isLessThan(oldLoad);
+    }
+
     private static void assertDistinct(LedgerFixture fixture, Function<NodeProfile, String> domain) {
         assertThat(fixture.listMembers())
                 .allMatch(ids -> ids.stream()
