@@ -41,8 +41,8 @@ coordinator's batches stay below that. The two transports were not timed side by
 | `RECOVER` formats an empty directory, and an installed snapshot is not synced | Source | Our identity file decides; the state machine syncs the download |
 | "Not leader" is the answer both before and after an entry is appended | Source | A flag set in `preAppendTransaction` separates `NO_QUORUM` from `OUTCOME_UNKNOWN` |
 
-Not remedied: in 3.3.1 a candidate raises its term without the server's lock (RATIS-2761, fixed upstream after that
-release). We found no interleaving that elects two leaders, but have no proof. Take the next release.
+In 3.3.1 a candidate also raises its term without the server's lock (RATIS-2761, fixed upstream after that release).
+[disk-and-ledger-faults.md](disk-and-ledger-faults.md#ratis-2761) has the analysis and a partial remedy. Take the next release.
 
 ## Measured
 

@@ -92,6 +92,7 @@ final class RatisReplica implements Closeable {
             }
             throw new IOException(describeDamage(cause.getMessage()), e);
         }
+        OrderedMetadataFile.installInto(division);
         isLogOpen = true;
         long firstIndex = division.getRaftLog().getStartIndex();
         if (firstIndex > getApplied().entry().index() + 1) {
@@ -149,7 +150,16 @@ final class RatisReplica implements Closeable {
 
     EntryId getLastEntry() {
         EntryId appliedEntry = getApplied().entry();
-        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        TermIndex last;
+        try {
+            last = division.getRaftLog().getLastEntryTermIndex();
+        } catch (IllegalStateException e) {
+            if (isAlive()) {
+                throw e;
+            }
+            // A removed member still answers for a moment after Ratis has closed its log.
+            return appliedEntry;
+        }
         return last == null || last.getIndex() < appliedEntry.index() ? appliedEntry : EntryId.fromTermIndex(last);
     }
 
