@@ -149,6 +149,7 @@ public final class StorageNode implements RequestHandler {
             }
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
             case Request.Ping _ -> responder.accept(answerPing());
+            case Request.GetInventory _ -> responder.accept(createInventory());
             case LedgerRequest _, Request.MemberCall _ ->
                 responder.accept(view.createFailure(
                         ErrorCode.WRONG_TARGET, "this process is a storage node, not a ledger member"));
@@ -207,6 +208,14 @@ public final class StorageNode implements RequestHandler {
         return isDiskHealthy()
                 ? new Response.Pong(view.getReportedEpoch(), view.getSelf().incarnation())
                 : view.createFailure(ErrorCode.UNAVAILABLE, "the node's disk is stalled or has failed");
+    }
+
+    private Response createInventory() {
+        List<Integer> partitions = context.store().listPartitionUsage().stream()
+                .filter(usage -> usage.blobCount() > 0)
+                .map(PartitionUsage::partition)
+                .toList();
+        return new Response.Inventory(view.getReportedEpoch(), context.store().getStoreId(), partitions);
     }
 
     private void applyMapToStore(ClusterMap map) {

@@ -243,8 +243,8 @@ public final class SegmentStore implements BlobStore {
     @Override
     public void saveMetadata(byte[] metadata) {
         this.metadata = metadata;
-        if (++metadataVersion == 1 && !context.tasks().isClosing()) {
-            // Later values wait for the next maintenance, which bounds the rate of writes.
+        metadataVersion++;
+        if (!context.tasks().isClosing()) {
             metadataSaver.requestSave();
         }
     }

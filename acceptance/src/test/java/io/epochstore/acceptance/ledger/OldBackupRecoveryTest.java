@@ -4,17 +4,28 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.client.BlobNotFoundException;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.ExistenceResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.launcher.LocalCluster;
+import io.epochstore.launcher.ProcessEntry;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.Operation;
 import io.epochstore.launcher.admin.OperationRequest;
 import io.epochstore.launcher.admin.OperationType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -59,6 +70,56 @@ class OldBackupRecoveryTest {
         runOperation(OperationType.DRAIN, List.of("node-3"));
         cluster.killProcess("node-3");
         checkBlobs();
+    }
+
+    /**
+     * All processes die, and the nodes' stored maps are from before every partition moved to other nodes. The holders
+     * start last, so the former replicas alone could answer that the blobs are absent.
+     */
+    @Test
+    void answersNoFalseNotFoundIfEveryNodeForgotThePlacement() throws IOException {
+        LocalCluster cluster = fixture.startCluster(
+                LoadedCluster.createOptions().setNodeCount(3).setRackCount(3).setLedgerCount(1));
+        AdminClient admin = fixture.getAdminClient();
+        List<String> oldNames = List.of("node-1", "node-2", "node-3");
+        List<String> newNames = cluster.spawnNodes(3);
+        saveBlobs();
+        Files.write(fixture.getScratchDirectory().resolve("ledger.backup"), admin.downloadBackup());
+        runOperation(OperationType.ADD, newNames);
+        runOperation(OperationType.DRAIN, oldNames);
+        saveBlobs();
+
+        cluster.killAll();
+        cluster.wipeProcess("ledger-1");
+        for (ProcessEntry node : cluster.getManifest().nodes()) {
+            Files.delete(Path.of(node.dataDir(), "store", "metadata.0"));
+            Files.delete(Path.of(node.dataDir(), "store", "metadata.1"));
+        }
+        cluster.startProcesses(
+                Stream.concat(oldNames.stream(), newNames.stream()).toList());
+        fixture.runCli("ledger", "recover", "--config", "cluster/config/ledger-1.conf", "--from", "ledger.backup")
+                .assertSuccess();
+        newNames.forEach(cluster::killProcess);
+        cluster.restartProcess("ledger-1");
+        cluster.waitUntilReady(oldNames);
+        EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(3)));
+        ExistenceResult.Checked result = client.findMissing(List.copyOf(savedBlobs.keySet()));
+        assertThat(result.undecided())
+                .as("the blobs that are not reported as present")
+                .containsAll(result.missing());
+        List<CompletableFuture<byte[]>> reads =
+                savedBlobs.keySet().stream().map(client::getAsync).toList();
+        assertThat(reads.stream()
+                        .map(read ->
+                                read.handle((_, error) -> String.valueOf(error)).join()))
+                .noneMatch(outcome -> outcome.contains(BlobNotFoundException.class.getSimpleName()));
+
+        cluster.startProcesses(newNames);
+        checkBlobs();
+        admin.waitUntilSettled(TIMEOUT);
+        newNames.forEach(cluster::killProcess);
+        checkBlobs();
+        saveBlobs();
     }
 
     private void runOperation(OperationType type, List<String> nodes) {

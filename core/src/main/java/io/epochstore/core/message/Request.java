@@ -6,7 +6,13 @@ import io.epochstore.core.codec.Tag;
 
 /** A message to a storage node or a ledger member. Any request may be answered by a {@link Response.Failure}. */
 public sealed interface Request
-        permits BlobRequest, SyncRequest, LedgerRequest, Request.GetMap, Request.Ping, Request.MemberCall {
+        permits BlobRequest,
+                SyncRequest,
+                LedgerRequest,
+                Request.GetMap,
+                Request.Ping,
+                Request.MemberCall,
+                Request.GetInventory {
     Codec<Request> CODEC = Codecs.derive(Request.class);
 
     /**
@@ -26,4 +32,8 @@ public sealed interface Request
      */
     @Tag(3)
     record MemberCall(byte[] payload) implements Request {}
+
+    /** Answered by {@link Response.Inventory}, also by a storage node that is not registered. For a ledger's recovery. */
+    @Tag(4)
+    record GetInventory() implements Request {}
 }

@@ -43,6 +43,10 @@ public sealed interface Response {
     @Tag(5)
     record MemberResult(byte[] payload) implements Response {}
 
+    /** The partitions of which the store {@code storeId} holds blobs, whether or not a map names the node in them. */
+    @Tag(6)
+    record Inventory(long epoch, UUID storeId, List<Integer> partitions) implements Response {}
+
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
     record Content(long epoch, long size, byte[] bytes) implements Response {}

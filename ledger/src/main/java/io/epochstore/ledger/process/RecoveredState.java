@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** Derives the first state of a recovered ledger from a stored state and the map to resume. */
 final class RecoveredState {
@@ -23,7 +24,9 @@ final class RecoveredState {
 
     private RecoveredState() {}
 
-    static LedgerState createState(LedgerState source, ClusterMap map, long timeMillis) {
+    /** Creates the state. {@code mapAmendment} receives its map, which already has the new epoch. */
+    static LedgerState createState(
+            LedgerState source, ClusterMap map, UnaryOperator<ClusterMap> mapAmendment, long timeMillis) {
         boolean isSourceCurrent = source.map().equals(map);
         long epoch = Math.max(source.getEpoch(), map.epoch()) + EPOCH_MARGIN;
         List<Assignment> assignments = map.assignments();
@@ -49,14 +52,14 @@ final class RecoveredState {
                 "recovered from the state of epoch=%d and the map of epoch=%d"
                         .formatted(source.getEpoch(), map.epoch())));
         return new LedgerState(
-                new ClusterMap(
+                mapAmendment.apply(new ClusterMap(
                         map.clusterId(),
                         epoch,
                         map.partitionBits(),
                         map.settings(),
                         map.nodes(),
                         assignments,
-                        map.lostDigests()),
+                        map.lostDigests())),
                 nodeRecords,
                 partitionRecords,
                 operations,

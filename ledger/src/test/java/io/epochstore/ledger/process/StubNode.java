@@ -98,6 +98,7 @@ final class StubNode implements AutoCloseable {
         return switch (request) {
             case Request.GetMap getMap -> maps.createUpdate(getMap.afterEpoch());
             case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
+            case Request.GetInventory _ -> new Response.Inventory(maps.getEpoch(), registration.storeId(), List.of());
             case BlobRequest.CheckDigests check ->
                 new Response.Holdings(
                         maps.getEpoch(),

@@ -30,6 +30,7 @@ public final class ViewPersister {
 
     private @Nullable StoredView savedView;
     private long nextSaveNanos;
+    private boolean isEncoding;
 
     public ViewPersister(NodeContext context, LedgerDirectory directory) {
         this.context = context;
@@ -44,6 +45,21 @@ public final class ViewPersister {
         }
         nextSaveNanos = context.loop().readNanos();
         context.loop().scheduleRepeating(MIN_INTERVAL_NANOS, this::saveIfChanged);
+        context.view().addListener(this::saveIfUrgent);
+    }
+
+    private void saveIfUrgent(ClusterMap map) {
+        if (isSaveUrgent(map)) {
+            saveIfChanged();
+        }
+    }
+
+    /** A ledger's recovery finds the blobs of every node that a stored map lists, provided that it has a placement. */
+    private boolean isSaveUrgent(ClusterMap map) {
+        return savedView == null
+                || map.hasPlacement() != savedView.map.hasPlacement()
+                || (!map.nodes().isEmpty()
+                        && savedView.map.findNode(map.nodes().getLast().id()) == null);
     }
 
     private void restoreView(byte[] metadata) {
@@ -64,12 +80,17 @@ public final class ViewPersister {
                 || (savedView != null
                         && savedView.map.epoch() == map.epoch()
                         && savedView.membership.equals(directory.getMembership()));
-        if (map == null || isSaved || nowNanos - nextSaveNanos < 0) {
+        if (map == null || isSaved || isEncoding || (nowNanos - nextSaveNanos < 0 && !isSaveUrgent(map))) {
             return;
         }
         StoredView view = new StoredView(FORMAT_VERSION, map, directory.getMembership());
         savedView = view;
         nextSaveNanos = nowNanos + MIN_INTERVAL_NANOS * (map.assignments().size() / PARTITIONS_PER_INTERVAL);
-        context.loop().offload(() -> CODEC.encode(view), context.store()::saveMetadata);
+        isEncoding = true;
+        context.loop().offload(() -> CODEC.encode(view), bytes -> {
+            isEncoding = false;
+            context.store().saveMetadata(bytes);
+            saveIfUrgent(context.view().getMap());
+        });
     }
 }

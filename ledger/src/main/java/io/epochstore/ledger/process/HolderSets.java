@@ -1,0 +1,100 @@
+package io.epochstore.ledger.process;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a recovered map safe although blobs may have been saved under later maps that nobody remembers.
+ *
+ * <p>Every node that holds blobs of a partition joins one of its previous sets, and every node counts as restarted. Only
+ * all surviving members cover such a set (P5), so no read is "not found" before each holder has answered "absent" or
+ * the current members have copied its blobs.
+ */
+final class HolderSets {
+    private HolderSets() {}
+
+    /** Returns {@code map} with those sets. Its epoch is above all that the lost ledger used, by at least 2. */
+    static ClusterMap addHolderSets(ClusterMap map, Map<String, Response.Inventory> inventoriesByName) {
+        List<NodeInfo> nodes = new ArrayList<>();
+        Map<Integer, List<Integer>> holderIdsByPartition = new HashMap<>();
+        for (NodeInfo node : map.nodes()) {
+            if (node.state() == NodeState.RETIRED) {
+                nodes.add(node);
+                continue;
+            }
+            Response.Inventory inventory = inventoriesByName.get(node.name());
+            nodes.add(createIncarnation(node, inventory, map.epoch()));
+            for (int partition : inventory == null ? List.<Integer>of() : inventory.partitions()) {
+                holderIdsByPartition
+                        .computeIfAbsent(partition, _ -> new ArrayList<>())
+                        .add(node.id());
+            }
+        }
+        List<Assignment> assignments = IntStream.range(0, map.assignments().size())
+                .mapToObj(partition -> supersedeSets(
+                        map.getAssignment(partition),
+                        holderIdsByPartition.getOrDefault(partition, List.of()),
+                        map.epoch()))
+                .toList();
+        return new ClusterMap(
+                map.clusterId(),
+                map.epoch(),
+                map.partitionBits(),
+                map.settings(),
+                List.copyOf(nodes),
+                assignments,
+                map.lostDigests());
+    }
+
+    /** A node that answers is not lost to the new sets, even if {@code node} has it as failed or with another disk. */
+    private static NodeInfo createIncarnation(NodeInfo node, Response.@Nullable Inventory inventory, long epoch) {
+        UUID storeId = inventory == null ? node.storeId() : inventory.storeId();
+        long storeIncarnation = storeId.equals(node.storeId()) ? node.storeIncarnation() : epoch - 1;
+        NodeHealth health = inventory != null && node.health() == NodeHealth.FAILED ? NodeHealth.DOWN : node.health();
+        return new NodeInfo(
+                node.id(),
+                node.profile(),
+                storeId,
+                epoch,
+                storeIncarnation,
+                node.state(),
+                health,
+                node.stopRequestEpoch());
+    }
+
+    private static Assignment supersedeSets(Assignment assignment, List<Integer> holderIds, long epoch) {
+        ReplicaSet current = assignment.current();
+        List<Integer> memberIds = current.listNodeIds();
+        List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
+        previous.add(createSet(memberIds, current.startEpoch(), epoch, current.isLossDeclared()));
+        holderIds.stream().gather(Gatherers.windowFixed(ReplicaSet.SIZE)).forEach(group -> {
+            List<Integer> paddedIds =
+                    Stream.concat(group.stream(), memberIds.stream()).distinct().toList();
+            previous.add(createSet(paddedIds, epoch - 1, epoch, current.isLossDeclared()));
+        });
+        return new Assignment(
+                createSet(memberIds, epoch, 0, current.isLossDeclared()),
+                List.copyOf(previous),
+                List.of(),
+                assignment.deferredNodeIds(),
+                assignment.settledEpoch());
+    }
+
+    private static ReplicaSet createSet(List<Integer> nodeIds, long startEpoch, long endEpoch, boolean isLossDeclared) {
+        return new ReplicaSet(nodeIds.get(0), nodeIds.get(1), nodeIds.get(2), startEpoch, endEpoch, isLossDeclared);
+    }
+}
