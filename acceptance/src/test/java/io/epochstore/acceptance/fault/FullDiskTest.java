@@ -9,6 +9,7 @@ import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.LoopDisk;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OperationFailedException;
 import io.epochstore.core.Digest;
 import io.epochstore.core.message.ErrorCode;
@@ -16,9 +17,11 @@ import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.Polling;
 import io.epochstore.launcher.admin.OperationType;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -34,7 +37,7 @@ class FullDiskTest {
     @Test
     void resumesWritesOnceNodesAreAddedToAClusterAtCapacity() throws Exception {
         startCluster(createOptions().setNodeCapacityBytes(24 << 20));
-        Polling.waitUntil("a refused write", TIMEOUT, this::isWriteRefused);
+        fillCluster();
         cluster.waitForHealthCheck("NODE_FULL");
         verifyFullCluster();
 
@@ -59,7 +62,7 @@ class FullDiskTest {
             assertThat(disk.getFreeBytes()).isZero();
         }
         cluster.waitForHealthCheck("NODE_FULL");
-        Polling.waitUntil("a refused write", TIMEOUT, this::isWriteRefused);
+        fillCluster();
         verifyFullCluster();
 
         var directory = new DataDirectory(fixture, "node-1");
@@ -77,17 +80,19 @@ class FullDiskTest {
         cluster = LoadedCluster.start(fixture, options);
     }
 
-    private boolean isWriteRefused() {
-        try {
-            cluster.load().saveBlobs(16, BLOB_SIZE);
-            return false;
-        } catch (CompletionException e) {
-            assertThat(e.getCause())
-                    .isInstanceOfSatisfying(
-                            OperationFailedException.class,
-                            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.NO_SPACE));
-            return true;
-        }
+    /** Writes until one write is refused. The client repeats a refused write until its timeout, so that is short. */
+    private void fillCluster() {
+        EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(2)));
+        Polling.waitUntil("a write to fail with NO_SPACE", TIMEOUT, () -> {
+            List<CompletableFuture<Boolean>> refusals = Stream.generate(() -> cluster.load()
+                            .saveBlob(client, BLOB_SIZE)
+                            .handle((_, error) -> error != null
+                                    && error.getCause() instanceof OperationFailedException failure
+                                    && failure.getCode() == ErrorCode.NO_SPACE))
+                    .limit(32)
+                    .toList();
+            return refusals.stream().map(CompletableFuture::join).toList().contains(true);
+        });
     }
 
     private void verifyFullCluster() throws Exception {
