@@ -84,9 +84,13 @@ final class Relocation {
                 || (!isBackfilled && layout.getFreeBytes(memberId) <= layout.getPartitionBytes(partition))) {
             return false;
         }
-        return otherId == NO_NODE
-                || (layout.computeHomePenalty(partition, slot, memberId)
-                                <= layout.computeHomePenalty(partition, slot, otherId)
+        if (otherId == NO_NODE) {
+            return true;
+        }
+        int extraPenalty = layout.computeHomePenalty(partition, slot, memberId)
+                - layout.computeHomePenalty(partition, slot, otherId);
+        return extraPenalty < 0
+                || (extraPenalty == 0
                         && (isBackfilled || layout.getSurplus(memberId) < layout.getSurplus(otherId) + 1));
     }
 
