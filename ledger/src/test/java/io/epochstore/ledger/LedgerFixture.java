@@ -71,11 +71,7 @@ public final class LedgerFixture {
 
     public LedgerFixture(int partitionBits, long seed) {
         random = new SplittableRandom(seed);
-        applyCommand(new Command.Initialize(
-                0,
-                CLUSTER_ID,
-                partitionBits,
-                Settings.DEFAULTS.withValue("copyset_groups", System.getProperty("groups", "1"))));
+        applyCommand(new Command.Initialize(0, CLUSTER_ID, partitionBits, Settings.DEFAULTS));
     }
 
     /** Returns a settled cluster of 256 partitions whose nodes, node-1 and up, are dealt over the racks in turn. */

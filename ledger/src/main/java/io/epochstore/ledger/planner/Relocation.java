@@ -84,13 +84,9 @@ final class Relocation {
                 || (!isBackfilled && layout.getFreeBytes(memberId) <= layout.getPartitionBytes(partition))) {
             return false;
         }
-        if (otherId == NO_NODE) {
-            return true;
-        }
-        int extraPenalty = layout.computeHomePenalty(partition, slot, memberId)
-                - layout.computeHomePenalty(partition, slot, otherId);
-        return extraPenalty < 0
-                || (extraPenalty == 0
+        return otherId == NO_NODE
+                || (layout.computeHomePenalty(partition, slot, memberId)
+                                <= layout.computeHomePenalty(partition, slot, otherId)
                         && (isBackfilled || layout.getSurplus(memberId) < layout.getSurplus(otherId) + 1));
     }
 

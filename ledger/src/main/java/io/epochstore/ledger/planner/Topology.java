@@ -4,7 +4,6 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.NodeStatistics;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +29,6 @@ final class Topology {
     // Indexed by node ID. Index NO_NODE is in no rack and on no host.
     private final int[] rackIndexes;
     private final int[] hostIndexes;
-    private final int[] groupIndexes;
     private final double[] weights;
     private final double[] targetLoads;
 
@@ -41,9 +39,6 @@ final class Topology {
         int size = state.lastNodeId() + 1;
         rackIndexes = new int[size];
         hostIndexes = new int[size];
-        groupIndexes = new int[size];
-        long groupCount = Math.max(1, state.map().settings().getValue(Setting.COPYSET_GROUPS));
-        Map<String, Integer> nodeCountsByRack = new HashMap<>();
         weights = new double[size];
         targetLoads = new double[size];
         Map<String, Integer> racks = new HashMap<>();
@@ -52,8 +47,6 @@ final class Topology {
         for (NodeInfo node : state.map().nodes()) {
             NodeProfile profile = node.profile();
             rackIndexes[node.id()] = assignIndex(racks, profile.rack());
-            // Each rack deals its nodes over the groups in turn, so that every group spans the racks.
-            groupIndexes[node.id()] = 1 + (int) (nodeCountsByRack.merge(profile.rack(), 1, Integer::sum) % groupCount);
             // A cluster on one machine has several nominal racks, and each has its own nominal host.
             hostIndexes[node.id()] = assignIndex(hosts, List.of(profile.rack(), profile.host()));
             if (state.canBeHome(node)) {
@@ -92,7 +85,7 @@ final class Topology {
 
     private int computePairPenalty(int nodeId, int peerId) {
         if (rackIndexes[nodeId] != rackIndexes[peerId]) {
-            return groupIndexes[peerId] == 0 || groupIndexes[nodeId] == groupIndexes[peerId] ? 0 : 1;
+            return 0;
         }
         return hostIndexes[nodeId] == hostIndexes[peerId] ? RACK_PENALTY + 1 : RACK_PENALTY;
     }
