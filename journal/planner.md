@@ -40,6 +40,4 @@ no rebalancing.
 One of those seeds left a node 7% from its target, because rack constraints ruled out every direct move from a node above
 its target to one below. The balancer now falls back on other nodes' tolerance when nothing else is in progress.
 
-## Not built
-
-A copyset-limited variant. Every choice of a node minimizes `Topology.computePenalty` first, so it would be a term there.
+A copyset-limited variant is compared in `copysets.md`.

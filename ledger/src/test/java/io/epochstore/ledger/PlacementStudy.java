@@ -5,7 +5,6 @@ import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationType;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -90,16 +89,9 @@ public final class PlacementStudy {
         long startNanos = System.nanoTime();
         LedgerState decoded = LedgerFormat.decodeSnapshot(snapshot);
         long decodeMillis = (System.nanoTime() - startNanos) / 1_000_000;
-        ManagementFactory.getMemoryMXBean().gc();
         System.out.printf(
-                "week %d: epoch %d, %d nodes, snapshot %d kB decoded in %d ms, heap %d MB, worst imbalance %.1f%%%n",
-                week,
-                decoded.getEpoch(),
-                names.size(),
-                snapshot.length / 1000,
-                decodeMillis,
-                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000,
-                100 * worstImbalance);
+                "week %d: epoch %d, %d nodes, snapshot %d kB decoded in %d ms, worst imbalance %.1f%%%n",
+                week, decoded.getEpoch(), names.size(), snapshot.length / 1000, decodeMillis, 100 * worstImbalance);
     }
 
     private void addNodes(int count) {

@@ -71,7 +71,7 @@ final class Topology {
 
     /**
      * Returns the cost of placing a copy on {@code nodeId} next to those on the two peers; 0 is best. Every choice of a
-     * node minimizes this first, so a limit on copysets would be one more term here.
+     * node minimizes this first.
      */
     int computePenalty(int nodeId, int peerId0, int peerId1) {
         return computePairPenalty(nodeId, peerId0) + computePairPenalty(nodeId, peerId1);
