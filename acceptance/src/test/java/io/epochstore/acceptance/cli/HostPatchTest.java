@@ -17,18 +17,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** {@code node patch} on a host with two nodes, with a command that returns before they stop, as {@code reboot} does. */
 class HostPatchTest {
-    private static final String HOST_CONFIG = """
-            cluster-id = %s
-            ledger = %s
-            rack = rack-9
-            host = store-9
-            http-port = 0
-            [disk-a]
-            data-dir = a
-            [disk-b]
-            data-dir = b
-            """;
-
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
@@ -38,9 +26,17 @@ class HostPatchTest {
                         ClusterFixture.createOptions().setNodeCount(3).setLedgerCount(1))
                 .getManifest();
         Path directory = fixture.getScratchDirectory();
-        Files.writeString(
-                directory.resolve("host.conf"),
-                HOST_CONFIG.formatted(
+        Files.writeString(directory.resolve("host.conf"), """
+            cluster-id = %s
+            ledger = %s
+            rack = rack-9
+            host = store-9
+            http-port = 0
+            [disk-a]
+            data-dir = a
+            [disk-b]
+            data-dir = b
+            """.formatted(
                         manifest.clusterId(), manifest.ledger().getFirst().formatMemberAddress()));
         Process server = startCli("host.log", "server", "--config=host.conf");
         fixture.getAdminClient()
@@ -63,9 +59,7 @@ class HostPatchTest {
         assertThat(patch.waitFor(ClusterFixture.TIMEOUT)).isTrue();
         assertThat(patch.exitValue()).isZero();
         assertThat(listHostNodes()).extracting(NodeStatus::state).containsExactly(NodeState.ACTIVE, NodeState.ACTIVE);
-        assertThat(Files.readAllLines(directory.resolve("runs")))
-                .singleElement()
-                .isIn("store-9 disk-a disk-b", "store-9 disk-b disk-a");
+        assertThat(Files.readAllLines(directory.resolve("runs"))).containsExactly("store-9 disk-a disk-b");
 
         fixture.runCli(
                         "node",

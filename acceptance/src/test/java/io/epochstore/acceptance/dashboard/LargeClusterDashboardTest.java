@@ -41,7 +41,10 @@ class LargeClusterDashboardTest {
 
         browser.waitForText("#history tbody tr", "5,000");
         browser.clickElement("#history-pages button:last-child");
-        browser.waitForText("#history tbody tr", "4,950");
+        browser.waitForText("#history tbody tr", "4,500");
+        browser.waitForCount("#history tbody tr", 50);
+        browser.clickElement("#show-movement");
+        browser.waitForCount("#history tbody tr", 500);
     }
 
     @Test

@@ -139,11 +139,12 @@ final class MockAdminApi implements AutoCloseable {
         int afterEpoch = Integer.parseInt(exchange.findQueryParameter("after_epoch"));
         int limit = Integer.parseInt(exchange.findQueryParameter("limit"));
         String entry = """
-                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "settle", "nodes": [], "operator": "ledger",
+                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "%s", "nodes": [], "operator": "ledger",
                  "reason": "12 partitions"}""";
         return formatList(
                 "entries",
-                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit).mapToObj(entry::formatted));
+                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit)
+                        .mapToObj(epoch -> entry.formatted(epoch, epoch % 10 == 0 ? "settings" : "sync")));
     }
 
     private static String formatList(String field, Stream<String> elements) {

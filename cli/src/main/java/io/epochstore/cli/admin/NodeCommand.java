@@ -173,10 +173,19 @@ public final class NodeCommand {
     }
 
     private static String formatPreview(JsonNode preview) {
+        if (preview.path("type").asString().equals("declare_loss")) {
+            return "dry run: %s would be accepted; %d partitions may lose blobs"
+                    .formatted(
+                            OperationText.formatRequest(preview),
+                            preview.path("affected_partitions").asLong(0));
+        }
         return "dry run: %s would be accepted; it affects %d partitions and moves about %s%s"
                 .formatted(
                         OperationText.formatRequest(preview),
-                        preview.path("affected_partitions").asLong(0),
+                        // The nodes of an add have no partitions yet.
+                        Math.max(
+                                preview.path("affected_partitions").asLong(0),
+                                preview.path("partitions_left").asLong(0)),
                         Formats.formatBytes(preview.path("bytes_left").asLong(0)),
                         OperationText.formatBlockers(preview));
     }

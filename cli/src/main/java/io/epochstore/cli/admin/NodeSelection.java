@@ -47,7 +47,11 @@ final class NodeSelection {
                                                 .sorted()
                                                 .toList()));
             }
-            rackNodes.stream().filter(isApplicable).forEach(node -> selected.add(node.name()));
+            rackNodes.stream()
+                    .filter(isApplicable)
+                    .map(NodeStatus::name)
+                    .sorted()
+                    .forEach(selected::add);
         }
         return List.copyOf(selected);
     }

@@ -21,7 +21,7 @@ record PatchTarget(String name, List<NodeStatus> nodes) {
     static List<PatchTarget> groupNodes(List<NodeStatus> allNodes, List<String> selectedNames, boolean isPerNode) {
         return allNodes.stream()
                 .filter(node -> node.state() != NodeState.RETIRED)
-                .sorted(Comparator.comparing(NodeStatus::rack))
+                .sorted(Comparator.comparing(NodeStatus::rack).thenComparing(NodeStatus::name))
                 .collect(Collectors.groupingBy(
                         node -> isPerNode ? node.name() : node.host(), LinkedHashMap::new, Collectors.toList()))
                 .entrySet()

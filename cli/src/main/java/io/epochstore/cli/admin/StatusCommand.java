@@ -45,6 +45,9 @@ public final class StatusCommand implements Callable<Integer> {
         }
         appendField(text, "epoch", formatText(cluster.path("epoch")));
         appendField(text, "ledger", leader.isString() ? "leader " + formatText(leader) : "no leader");
+        if (cluster.path("epoch").isNull()) {
+            return text.toString(); // The member has not caught up, so its counts are not the cluster's.
+        }
         appendField(
                 text,
                 "nodes",

@@ -176,7 +176,10 @@ final class AdminService implements LedgerAdmin {
     @Override
     public void describeCluster(Consumer<ClusterView> callback) {
         MemberFacts facts = memberFacts.get();
-        buildView(report -> report.describeCluster(facts), callback);
+        buildView(report -> report.describeCluster(facts), view -> {
+            recordTotalBytes(view.operations());
+            callback.accept(view);
+        });
     }
 
     @Override
@@ -186,7 +189,10 @@ final class AdminService implements LedgerAdmin {
 
     @Override
     public void listOperations(Consumer<List<OperationView>> callback) {
-        buildView(StatusReport::listOperations, callback);
+        buildView(StatusReport::listOperations, views -> {
+            recordTotalBytes(views);
+            callback.accept(views);
+        });
     }
 
     @Override
@@ -207,12 +213,17 @@ final class AdminService implements LedgerAdmin {
 
     private void describeOperation(Operation operation, Consumer<AdminResult<OperationView>> callback) {
         buildView(report -> report.describeOperation(operation), view -> {
-            totalBytesByOperationId.merge(view.id(), view.bytesTotal(), Math::max);
-            totalBytesByOperationId
-                    .keySet()
-                    .retainAll(ledger.getState().operations().keySet());
+            recordTotalBytes(List.of(view));
             callback.accept(new AdminResult.Success<>(view));
         });
+    }
+
+    /** Progress is relative to the most that any answer of this member has shown as left. */
+    private void recordTotalBytes(List<OperationView> views) {
+        views.forEach(view -> totalBytesByOperationId.merge(view.id(), view.bytesTotal(), Math::max));
+        totalBytesByOperationId
+                .keySet()
+                .retainAll(ledger.getState().operations().keySet());
     }
 
     @Override

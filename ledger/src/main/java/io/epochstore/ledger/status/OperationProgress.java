@@ -68,7 +68,8 @@ public final class OperationProgress {
     }
 
     int getPartitionsLeft() {
-        return pendingPartitions.size() + deficitCount;
+        // Several added nodes may lack the same partition.
+        return Math.min(map.getPartitionCount(), pendingPartitions.size() + deficitCount);
     }
 
     long getBytesLeft() {

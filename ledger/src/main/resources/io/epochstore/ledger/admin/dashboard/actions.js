@@ -99,7 +99,8 @@ function promptForCancellation(id, title) {
 }
 
 function describePreview(preview) {
-  const partitions = formatCount(preview.affected_partitions, 'partition');
+  // The nodes of an add have no partitions yet.
+  const partitions = formatCount(preview.type === 'add' ? preview.partitions_left : preview.affected_partitions, 'partition');
   return preview.type === 'declare_loss'
     ? `Dry run: accepted. ${partitions} may lose blobs.`
     : `Dry run: accepted. It affects ${partitions} and moves about ${formatBytes(preview.bytes_left)}.`;

@@ -1,17 +1,22 @@
 // The epoch history, newest first, one page at a time.
 
 import { getDocument } from './api.js';
-import { addDataListener, createElement, renderInto } from './dom.js';
+import { addDataListener, createElement, getElement, renderInto } from './dom.js';
 import { formatConstant, formatInteger, formatNames, formatTime } from './format.js';
 
-const PAGE_SIZE = 50;
+const PAGE_SIZE = 500;
+
+/** An operation causes hundreds of these, which would hide the decisions of operators and of the failure detector. */
+const MOVEMENT_TYPES = new Set(['move', 'sync']);
 
 /** The last epoch of the page that the user has chosen, or Infinity to follow the newest. */
 let chosenEpoch = Infinity;
 let newestEpoch = 0;
 let renderedEpoch = null;
+let pageEntries = [];
 
 export function addHistoryListeners() {
+  getElement('show-movement').addEventListener('change', renderEntries);
   addDataListener('click', 'history-epoch', (epoch) => {
     chosenEpoch = Number(epoch) >= newestEpoch ? Infinity : Number(epoch);
     // The next poll repeats a failed request, and reports the failure.
@@ -31,9 +36,16 @@ export async function refreshHistory(clusterEpoch) {
   renderInto('history-pages',
     createElement('button', { 'data-history-epoch': lastEpoch + PAGE_SIZE, disabled: lastEpoch === newestEpoch }, 'Newer'),
     createElement('button', { 'data-history-epoch': afterEpoch, disabled: afterEpoch === 0 }, 'Older'));
+  pageEntries = entries.filter((entry) => entry.epoch <= lastEpoch).reverse();
+  renderEntries();
+}
+
+function renderEntries() {
+  const entries = pageEntries.filter((entry) => getElement('show-movement').checked || !MOVEMENT_TYPES.has(entry.type));
   renderInto('history', createElement('table', {},
     createElement('thead', {}, createRow('th', ['Epoch', 'Time', 'Change', 'Nodes', 'By', 'Reason'])),
-    createElement('tbody', {}, entries.filter((entry) => entry.epoch <= lastEpoch).reverse().map(createEntryRow))));
+    createElement('tbody', {}, entries.map(createEntryRow))),
+  entries.length === 0 && createElement('p', { class: 'muted' }, 'This page has only data movement.'));
 }
 
 function createEntryRow({ epoch, time, type, nodes, operator, reason }) {

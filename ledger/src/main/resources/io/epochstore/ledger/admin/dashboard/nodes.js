@@ -3,7 +3,8 @@
 import { renderActionBar } from './actions.js';
 import { addDataListener, createBar, createElement, getElement, renderInto } from './dom.js';
 import {
-  compareNames, formatBytes, formatConstant, formatInteger, formatMicros, formatNames, formatSeconds, formatShortNumber,
+  compareNames, formatBytes, formatConstant, formatCount, formatInteger, formatMicros, formatNames, formatSeconds,
+  formatShortNumber,
 } from './format.js';
 
 /** Above this many visible nodes, each is a small square without its name. */
@@ -110,6 +111,7 @@ function createNode(node, isLabeled) {
   const attributes = {
     class: 'node',
     'data-node': node.name,
+    title: node.name,
     'aria-pressed': String(selectedNames.has(node.name)),
     'aria-label': `${node.name}, ${formatConstant(node.status.key)}`,
   };
@@ -144,7 +146,8 @@ function describeNode(node) {
     Address: node.address,
     Heartbeat: node.heartbeat_age_millis === null ? 'None'
       : `${formatSeconds(node.heartbeat_age_millis / 1000)} ago, epoch ${formatInteger(node.last_heartbeat_epoch)}`,
-    Partitions: `${node.partition_count} (target ${node.target_partition_count}); ${node.backfill_partition_count} backfill`,
+    Partitions: `${formatInteger(node.partition_count)}; target ${formatInteger(node.target_partition_count)}`,
+    Backfill: node.backfill_partition_count > 0 && formatCount(node.backfill_partition_count, 'partition'),
     Blobs: `${formatInteger(node.blob_count)}; ${formatInteger(node.damaged_blob_count)} damaged`,
     Space: `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
     Reads: `${formatShortNumber(traffic.reads_per_second)}/s, p99 ${formatMicros(traffic.read_p99_micros)}`,

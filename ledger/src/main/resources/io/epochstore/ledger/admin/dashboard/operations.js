@@ -27,7 +27,7 @@ function isActive(operation) {
 }
 
 function createOperation(operation) {
-  const title = `${formatConstant(operation.type)} ${formatNames([...operation.nodes, ...operation.digests])}`;
+  const title = `${formatConstant(operation.type)} ${formatNames([...operation.nodes, ...operation.digests], 3)}`;
   const duration = !isActive(operation) && operation.end_time_millis !== null
     && `took ${formatSeconds((operation.end_time_millis - operation.start_time_millis) / 1000)}`;
   const facts = [`#${operation.id}`, formatTime(operation.start_time_millis), duration, operation.operator, operation.reason];
