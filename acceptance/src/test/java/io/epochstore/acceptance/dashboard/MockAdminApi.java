@@ -138,13 +138,16 @@ final class MockAdminApi implements AutoCloseable {
     private static String formatHistory(HttpExchange exchange) {
         int afterEpoch = Integer.parseInt(exchange.findQueryParameter("after_epoch"));
         int limit = Integer.parseInt(exchange.findQueryParameter("limit"));
-        String entry = """
-                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "%s", "nodes": [], "operator": "ledger",
-                 "reason": "12 partitions"}""";
         return formatList(
                 "entries",
                 IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit)
-                        .mapToObj(epoch -> entry.formatted(epoch, epoch % 10 == 0 ? "settings" : "sync")));
+                        .mapToObj(MockAdminApi::formatEntry));
+    }
+
+    private static String formatEntry(int epoch) {
+        return """
+                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "%s", "nodes": [], "operator": "ledger",
+                 "reason": "12 partitions"}""".formatted(epoch, epoch % 10 == 0 ? "settings" : "sync");
     }
 
     private static String formatList(String field, Stream<String> elements) {

@@ -32,6 +32,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Carries Ratis's messages over the cluster's own RPC, and so under its TLS and its cluster ID check. Every message
@@ -75,7 +76,8 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
                 yield server.requestVote(request);
             }
             case APPEND_ENTRIES -> {
-                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.message());
+                AppendEntriesRequestProto request =
+                        deferElections(server, AppendEntriesRequestProto.parseFrom(call.message()));
                 gate.checkLeader(request.getLeaderTerm());
                 if (request.getEntriesCount() == 0) {
                     yield server.appendEntries(request);
@@ -93,6 +95,19 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
             }
         };
         return reply.toByteArray();
+    }
+
+    /**
+     * Keeps a new member's election timer from starting until its own log names it as a voter. The leader may promote it
+     * earlier, and Ratis closes a server whose timer expires outside its configuration.
+     */
+    private static AppendEntriesRequestProto deferElections(RaftServer server, AppendEntriesRequestProto request)
+            throws IOException {
+        RaftServer.Division division = server.getDivision(
+                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+        return division.getRaftConf().getPeer(server.getId()) == null
+                ? request.toBuilder().setInitializing(true).build()
+                : request;
     }
 
     /** Tells the followers the leader's commit index now, not with the next periodic heartbeat. */

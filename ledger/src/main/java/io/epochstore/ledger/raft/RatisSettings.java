@@ -47,6 +47,8 @@ final class RatisSettings {
                 properties, convertDuration(MAX_ELECTION_TIMEOUT));
         // By default Ratis closes the server after a pause of 60 s. A pause is no danger to Raft.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, convertDuration(Duration.ofDays(3650)));
+        // By default a new member becomes a voter up to 1,000 entries behind, and cannot vote until it has those.
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 32);
         RaftServerConfigKeys.setStagingTimeout(properties, convertDuration(Duration.ofSeconds(5)));
         // No proposal is ever retried.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, convertDuration(Duration.ofSeconds(1)));
