@@ -140,8 +140,7 @@ final class MockAdminApi implements AutoCloseable {
         int limit = Integer.parseInt(exchange.findQueryParameter("limit"));
         return formatList(
                 "entries",
-                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit)
-                        .mapToObj(MockAdminApi::formatEntry));
+                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit).mapToObj(MockAdminApi::formatEntry));
     }
 
     private static String formatEntry(int epoch) {
