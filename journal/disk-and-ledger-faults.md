@@ -17,6 +17,10 @@ A wrong guess: a node that was moved to the 2 GiB disk answered "absent" for a b
 fallen from the machine's 252 GB, so the planner had rightly moved 47 of its 48 partitions away. The tests now set one
 capacity for all nodes.
 
+Another: the rack test first found an old blob on a substitute. The likely cause is the load's existence checks, which write
+a blob again when a holder is slow (P3). The load now leaves the old blobs alone during the outage, and none was copied.
+Of 34 MB stored before, nothing moved; 5.5 MB moved for the 6.9 MB written since (one run).
+
 ## Findings
 
 **Members with empty disks counted as the ledger's majority.** With all three members wiped and started again, no ledger
@@ -66,6 +70,7 @@ stores both. The handlers of other members' calls do the same under the server's
 | The fields in memory change under a handler | We found no double vote: the handler ends the election, so the vote for itself is never used |
 
 `OrderedMetadataFile` closes the first two: it serializes the writes and drops one that is older than the file. It is
+checked by `OrderedMetadataFileTest`, whose two cases both fail on Ratis's own file. It is
 installed by reflection, since Ratis has no extension point, and a member fails to start if the field is gone. Taking the
 adapter's lock in our handlers would deadlock, because a handler waits for the election thread to end.
 

@@ -37,8 +37,12 @@ class MassFailureTest {
         LoadedCluster cluster =
                 LoadedCluster.start(fixture, createOptions().setNodeCount(8).setLedgerCount(1));
         cluster.load().saveBlobs(1000, 32 << 10);
+        cluster.load().stop();
         cluster.verifyRecovery();
         List<SavedBlob> oldBlobs = cluster.load().listSavedBlobs();
+        // An existence check whose holder is slow writes the blob again (P3), which would look like a migration.
+        cluster.load().forgetBlobs(oldBlobs);
+        cluster.load().start();
         ClusterMap oldMap = cluster.observer().getCurrentMap();
         Map<SavedBlob, Set<String>> oldHolders = CopyAudit.findHolders(cluster.observer(), oldMap, oldBlobs);
         long oldMovedBytes = cluster.admin().getStatus().bytesMoved();
@@ -49,7 +53,7 @@ class MassFailureTest {
         Polling.sleep(REPAIR_DELAY.multipliedBy(3).dividedBy(2));
         cluster.load().waitForWrites(100);
         assertThat(rack).allMatch(name -> cluster.getNode(name).health() == NodeHealth.DOWN);
-        cluster.load().assertAllReadable();
+        cluster.load().assertReadable(oldBlobs);
         CopyAudit.findHolders(cluster.observer(), oldMap, oldBlobs)
                 .forEach((blob, holders) ->
                         assertThat(holders).as("holders of %s", blob).isSubsetOf(oldHolders.get(blob)));
@@ -69,9 +73,7 @@ class MassFailureTest {
         cluster.verifyRecovery();
 
         // A newer blob is copied at most to its substitute and to the node that returns.
-        List<SavedBlob> allBlobs = cluster.load().listSavedBlobs();
-        long newBytes = allBlobs.stream()
-                .skip(oldBlobs.size())
+        long newBytes = cluster.load().listSavedBlobs().stream()
                 .mapToLong(blob -> blob.content().size())
                 .sum();
         long movedBytes = cluster.admin().getStatus().bytesMoved() - oldMovedBytes;
@@ -79,6 +81,7 @@ class MassFailureTest {
                 "rack outage: moved_bytes=%d new_bytes=%d %s%n",
                 movedBytes, newBytes, cluster.load().formatSummary());
         assertThat(movedBytes).isLessThanOrEqualTo(2 * newBytes);
+        CopyAudit.assertIntactCopies(cluster.observer(), oldBlobs);
     }
 
     /** Where the machine has loop devices, all processes also lose what they had not synced. */
