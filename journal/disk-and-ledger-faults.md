@@ -56,7 +56,7 @@ What remains is a node that no stored map lists. A map with a new node is now st
 register, be added and take a write before any other node completes one fsync.
 
 `OldBackupRecoveryTest.answersNoFalseNotFoundIfEveryNodeForgotThePlacement` deletes every stored map after all partitions
-have moved, and starts the former replicas first.
+have moved, and starts the former replicas first. Without the holder sets, it reports saved blobs as missing.
 
 ## RATIS-2761
 
@@ -69,8 +69,8 @@ stores both. The handlers of other members' calls do the same under the server's
 | The candidate's write finishes last | The disk has an older term, or no vote, although a vote was sent. After a restart the member could vote twice in one term |
 | The fields in memory change under a handler | We found no double vote: the handler ends the election, so the vote for itself is never used |
 
-`OrderedMetadataFile` closes the first two: it serializes the writes and drops one that is older than the file. It is
-checked by `OrderedMetadataFileTest`, whose two cases both fail on Ratis's own file. It is
+`OrderedMetadataFile` closes the first two: it serializes the writes and drops one that is older than the file. Both cases of
+`OrderedMetadataFileTest` fail without it. It is
 installed by reflection, since Ratis has no extension point, and a member fails to start if the field is gone. Taking the
 adapter's lock in our handlers would deadlock, because a handler waits for the election thread to end.
 
