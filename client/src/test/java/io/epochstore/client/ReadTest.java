@@ -43,6 +43,20 @@ class ReadTest {
     }
 
     @Test
+    void allClientsReadAColdBlobFromOneReplica() {
+        cluster.storeBlob(content, 1, 2, 3);
+
+        for (int index = 0; index < 20; index++) {
+            ProtocolClient client = cluster.createClient("reader-" + index, new ClientConfig(cluster.endpoints));
+            client.adoptMap(cluster.client.findMap());
+            assertFound(cluster.await(callback -> client.get(digest, callback)), content);
+        }
+
+        assertThat(cluster.replicas.stream().map(replica -> replica.countRequests(ReadInline.class)))
+                .containsOnly(0L, 20L);
+    }
+
+    @Test
     void answersNotFoundFromThreeMembersWithoutTheLedger() {
         assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
         assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(3);

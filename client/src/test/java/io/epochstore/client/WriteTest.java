@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
@@ -33,6 +34,44 @@ class WriteTest {
     @AfterEach
     void checkNoOperationLeaks() {
         cluster.waitUntilIdle();
+    }
+
+    @Test
+    void readsEachChunkOnceForAllReplicas() {
+        byte[] blob = createContent(1, 4 * Limits.CHUNK_BYTES);
+        List<Long> offsets = new ArrayList<>();
+        BlobSource source = new BlobSource() {
+            @Override
+            public long getSize() {
+                return blob.length;
+            }
+
+            @Override
+            public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+                offsets.add(offset / Limits.CHUNK_BYTES);
+                BlobSource.fromBytes(blob).readChunk(offset, length, callback);
+            }
+        };
+
+        cluster.<PutResult>await(callback -> cluster.client.put(Digest.compute(blob), source, callback));
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.listHolders(Digest.compute(blob))).containsExactly(1, 2, 3);
+        assertThat(offsets).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1 << 20, LARGE_BYTES})
+    void writesDirectlyWhenForwardingFails(int size) {
+        byte[] blob = createContent(size, size);
+        cluster.failRequests(BlobRequest.Forward.class, ErrorCode.UNAVAILABLE, 1, 2, 3);
+        ProtocolClient client =
+                cluster.createClient("forwarding", new ClientConfig(cluster.endpoints).withWriteForwarding(true));
+
+        PutResult result = cluster.await(callback -> client.put(blob, callback));
+
+        assertThat(result).isEqualTo(new PutResult.Saved(Digest.compute(blob), size, 1, false));
+        assertThat(cluster.countRequests(BlobRequest.Forward.class)).isEqualTo(1);
     }
 
     @ParameterizedTest

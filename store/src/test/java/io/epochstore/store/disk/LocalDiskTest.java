@@ -53,6 +53,30 @@ final class LocalDiskTest {
     }
 
     @Test
+    void mixesCachedAndDirectAppendsThatShareBlocks() throws IOException {
+        int[] sizes = {100, 1 << 20, 3996, 256 << 10, 300_001, 5, (5 << 20) + 1, 70_000};
+        byte[] expected = new byte[Arrays.stream(sizes).sum()];
+        new SplittableRandom(2).nextBytes(expected);
+        try (LocalDisk disk = LocalDisk.open(directory);
+                DiskFile file = disk.openOrCreateFile("data")) {
+            int position = 0;
+            for (int size : sizes) {
+                file.write(position, Arrays.copyOfRange(expected, position, position + size));
+                position += size;
+                byte[] actual = new byte[position];
+                file.read(0, actual);
+                assertThat(Arrays.mismatch(actual, Arrays.copyOf(expected, position)))
+                        .isEqualTo(-1);
+            }
+            file.sync();
+            file.evictCache();
+        }
+
+        assertThat(Arrays.mismatch(Files.readAllBytes(directory.resolve("data")), expected))
+                .isEqualTo(-1);
+    }
+
+    @Test
     void refusesForeignDirectoryWithoutTouchingIt() throws IOException {
         Files.writeString(directory.resolve("notes.txt"), "text");
 

@@ -1,0 +1,62 @@
+package io.epochstore.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FrameQueueTest {
+    private final FrameQueue queue = new FrameQueue();
+
+    @Test
+    void keepsSmallAndBulkFramesInOrderWithTheCodecsBytes() {
+        List<Response> responses = List.of(
+                Response.DONE,
+                new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES)),
+                new Response.Content(1, 2, createContent(100)),
+                new Response.Blobs(List.of(createBlob(5000), createBlob(0), createBlob(300_000), createBlob(7))),
+                new Response.Content(1, 2, createContent(Limits.MAX_INLINE_BYTES + 1)));
+        ByteBuf expected = Unpooled.buffer();
+        for (Response response : responses) {
+            byte[] body = Response.CODEC.encode(response);
+            expected.writeInt(Long.BYTES + body.length).writeLong(7).writeBytes(body);
+            assertThat(queue.addFrame(7, Response.CODEC, response, Integer.MAX_VALUE))
+                    .isEqualTo(Integer.BYTES + Long.BYTES + body.length);
+        }
+
+        ByteBuf actual = Unpooled.buffer();
+        while (!queue.isEmpty()) {
+            ByteBuf buffer = queue.removeBuffer();
+            actual.writeBytes(buffer);
+            buffer.release();
+        }
+
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Test
+    void queuesNothingOfAnOversizedBulkFrame() {
+        Response response = new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES));
+
+        assertThat(queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES))
+                .isEqualTo(FrameQueue.TOO_LARGE);
+        assertThat(queue.isEmpty()).isTrue();
+    }
+
+    private static Response.Blob createBlob(int size) {
+        byte[] content = createContent(size);
+        return new Response.Blob(Digest.compute(content), content);
+    }
+
+    private static byte[] createContent(int size) {
+        byte[] content = new byte[size];
+        new Random(size).nextBytes(content);
+        return content;
+    }
+}
