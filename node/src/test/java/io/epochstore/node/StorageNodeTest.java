@@ -177,6 +177,25 @@ class StorageNodeTest {
         assertThat(nodes.get(1).getStatistics().movedBytes()).isZero();
     }
 
+    /** The server counts an unanswered request against its memory, and refuses every request once that is used up. */
+    @Test
+    void answersChunksWhosePredecessorNeverArrivesAndHoldsOneWindowAtMost() {
+        List<Response> responses = new ArrayList<>();
+        byte[] content = new byte[Limits.CHUNK_BYTES];
+        int chunkCount = 300;
+        for (int uploadId = 1; uploadId <= chunkCount; uploadId++) {
+            var secondChunk = new StageChunk(uploadId, DIGEST, 2L * content.length, content.length, content);
+            client.sendRequest(getEndpoint(0), Lane.BULK, secondChunk, TIMEOUT.toNanos(), responses::add);
+        }
+
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(responses).hasSize(chunkCount - Limits.UPLOAD_WINDOW_CHUNKS);
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(responses).hasSize(chunkCount).allSatisfy(response -> assertFailure(response, ErrorCode.OVERLOADED));
+        assertThat(call(0, new StageChunk(chunkCount + 1, DIGEST, 2L * content.length, 0, content)))
+                .isEqualTo(Response.DONE);
+    }
+
     @Test
     void reportsOnlyAfterPullingACoverOfThePreviousSet() {
         network.isolate(getEndpoint(1));

@@ -51,6 +51,11 @@ public final class ChunkedUpload {
         return size;
     }
 
+    /** Returns the offset of the first chunk that has not arrived. */
+    long getNextOffset() {
+        return submittedBytes;
+    }
+
     /** Whether all content is verified and durable. */
     public boolean isComplete() {
         return result == WriteResult.OK && writtenBytes == size;

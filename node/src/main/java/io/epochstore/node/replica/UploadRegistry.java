@@ -32,9 +32,11 @@ public final class UploadRegistry {
 
     private final NodeContext context;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private final EarlyChunks earlyChunks;
 
     public UploadRegistry(NodeContext context) {
         this.context = context;
+        this.earlyChunks = new EarlyChunks(context);
     }
 
     public void start() {
@@ -67,6 +69,10 @@ public final class UploadRegistry {
             responder.accept(refusal);
             return;
         }
+        if (chunk.offset() > (existing == null ? 0 : existing.upload.getNextOffset())) {
+            earlyChunks.holdChunk(chunk, responder);
+            return;
+        }
         Entry entry = entries.computeIfAbsent(
                 chunk.uploadId(),
                 uploadId -> new Entry(new ChunkedUpload(context.store(), chunk.digest(), chunk.size())));
@@ -79,6 +85,9 @@ public final class UploadRegistry {
                 responder.accept(describeFailure(context.view(), result));
             }
         });
+        earlyChunks
+                .removeChunks(chunk.uploadId(), entry.upload.getNextOffset())
+                .forEach(successor -> stageChunk(successor.chunk(), successor.responder()));
     }
 
     private @Nullable Failure findRefusal(StageChunk chunk, @Nullable ChunkedUpload upload) {
