@@ -41,6 +41,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf input;
     private long unsentByteCount;
+    private int unparsedByteCount;
     private boolean isFlushScheduled;
     private boolean isParsing;
     private boolean isInputDiscarded;
@@ -67,12 +68,15 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     void handleUnsentBytesChange(long byteCountChange) {}
 
+    /** Told how the size of the buffers that hold unparsed input has changed. */
+    void handleUnparsedBytesChange(int byteCountChange) {}
+
     final long getUnsentByteCount() {
         return unsentByteCount;
     }
 
     final int getUnparsedByteCount() {
-        return input == null ? 0 : input.readableBytes();
+        return unparsedByteCount;
     }
 
     final boolean isClosed() {
@@ -127,6 +131,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             } else if (input.refCnt() == 1) {
                 input.discardSomeReadBytes();
             }
+            int byteCountChange = (input == null ? 0 : input.capacity()) - unparsedByteCount;
+            unparsedByteCount += byteCountChange;
+            handleUnparsedBytesChange(byteCountChange);
         }
         boolean shouldRead = isInputDiscarded || !isInputPaused();
         if (context != null && context.channel().config().isAutoRead() != shouldRead) {

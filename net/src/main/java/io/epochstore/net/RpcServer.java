@@ -22,6 +22,9 @@ public final class RpcServer implements AutoCloseable {
     /** Past this much, it answers new requests with {@code OVERLOADED}. */
     private static final long HARD_LIMIT_BYTES = 96 << 20;
 
+    /** Past this much in incomplete and waiting frames, it closes each connection that adds to them. */
+    private static final long UNPARSED_LIMIT_BYTES = 128 << 20;
+
     private static final int MAX_CONNECTION_COUNT = 50_000;
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -31,6 +34,7 @@ public final class RpcServer implements AutoCloseable {
     private final Set<ServerConnection> connections = new LinkedHashSet<>();
     private final Channel listener;
     private long usedBytes;
+    private long unparsedBytes;
 
     private RpcServer(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
         this.loop = loop;
@@ -83,6 +87,14 @@ public final class RpcServer implements AutoCloseable {
         usedBytes += byteCountChange;
     }
 
+    void addUnparsedBytes(int byteCountChange) {
+        unparsedBytes += byteCountChange;
+    }
+
+    boolean isPastUnparsedLimit() {
+        return unparsedBytes >= UNPARSED_LIMIT_BYTES;
+    }
+
     boolean isPastSoftLimit() {
         return usedBytes >= SOFT_LIMIT_BYTES;
     }
@@ -117,9 +129,6 @@ public final class RpcServer implements AutoCloseable {
             return;
         }
         loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepConnections);
-        long unparsedBytes = connections.stream()
-                .mapToLong(ServerConnection::getUnparsedByteCount)
-                .sum();
         boolean isMemoryLow = usedBytes + unparsedBytes >= SOFT_LIMIT_BYTES;
         long nowNanos = loop.readNanos();
         List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos, isMemoryLow));

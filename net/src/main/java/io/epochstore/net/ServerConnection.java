@@ -126,6 +126,15 @@ final class ServerConnection extends FramedConnection {
     }
 
     @Override
+    void handleUnparsedBytesChange(int byteCountChange) {
+        server.addUnparsedBytes(byteCountChange);
+        // Pausing would not help, since only further input completes a frame.
+        if (byteCountChange > 0 && server.isPastUnparsedLimit()) {
+            handleProtocolError(new Failure(ErrorCode.OVERLOADED, config.name() + " has too much unparsed input"));
+        }
+    }
+
+    @Override
     void handleFrame(long requestId, ByteBuf body) {
         hasProgressed = true;
         if (roles.isEmpty()) {

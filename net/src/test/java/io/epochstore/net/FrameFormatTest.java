@@ -6,6 +6,7 @@ import static io.epochstore.net.RpcFixture.ECHO_HANDLER;
 import static io.epochstore.net.RpcFixture.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -15,8 +16,10 @@ import io.epochstore.core.runtime.Endpoint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +72,33 @@ class FrameFormatTest {
         assertRefused(true, new byte[] {0, 0x20, 0, 1}, "frameBytes=2097153");
         assertRefused(true, encodeFrame(1, new byte[] {(byte) 200}), "unknown tag=200");
         assertRefused(true, encodeFrame(1, Arrays.copyOf(PUT_BODY, 10)), "truncated");
+    }
+
+    @Test
+    void shedsConnectionsWhoseIncompleteFramesExceedTheLimitOfTheWholeServer() throws IOException {
+        byte[] frame = encodeFrame(1, new byte[Limits.MAX_REQUEST_FRAME_BYTES - Long.BYTES]);
+        byte[] incompleteFrame = Arrays.copyOf(frame, frame.length - 1);
+        // A request in progress exempts its connection from the stall timeout.
+        Endpoint holdingServer = fixture.startServer((_, _) -> {});
+        List<RawConnection> connections = new ArrayList<>();
+        try {
+            while (connections.stream().noneMatch(RawConnection::hasInput) && connections.size() < 128) {
+                connections.add(new RawConnection(holdingServer));
+                connections.getLast().completeHandshake();
+                connections.getLast().writeBytes(encodeFrame(2, PUT_BODY));
+                connections.getLast().writeBytes(incompleteFrame);
+            }
+
+            RawConnection refused = connections.stream()
+                    .filter(RawConnection::hasInput)
+                    .findFirst()
+                    .orElseThrow();
+            assertFailure(refused.readStatus().failure(), ErrorCode.OVERLOADED, "unparsed");
+        } finally {
+            for (RawConnection connection : connections) {
+                connection.close();
+            }
+        }
     }
 
     @Test

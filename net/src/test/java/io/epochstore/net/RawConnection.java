@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.runtime.Endpoint;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 
@@ -53,6 +54,14 @@ final class RawConnection implements AutoCloseable {
     /** Returns all that the server sends until it closes the connection. */
     byte[] readToEnd() throws IOException {
         return input.readAllBytes();
+    }
+
+    boolean hasInput() {
+        try {
+            return input.available() > 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void shutdownOutput() throws IOException {
