@@ -62,6 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isBodyPending;
     private boolean isBodyPaused;
     private boolean isContinuePending;
+    private boolean isWritingContent;
     private boolean isInputEnded;
     private boolean isLastExchange;
     private boolean isClosing;
@@ -185,6 +186,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void writeContent(byte[] content, Runnable onWritten) {
+        isWritingContent = true;
+        resetDeadline();
         writeContentFrom(content, 0, onWritten);
     }
 
@@ -199,6 +202,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     } else if (offset + length < content.length) {
                         writeContentFrom(content, offset + length, onWritten);
                     } else {
+                        isWritingContent = false;
                         resetDeadline();
                         onWritten.run();
                     }
@@ -350,7 +354,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (System.nanoTime() - deadlineNanos < 0) {
             return;
         }
-        if (exchange == null || !getContext().channel().isWritable()) {
+        if (exchange == null || isWritingContent || !getContext().channel().isWritable()) {
             abort();
         } else if (isReadingBody()) {
             refuseAndClose(new HttpException(

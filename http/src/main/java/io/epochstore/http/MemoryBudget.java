@@ -1,6 +1,8 @@
 package io.epochstore.http;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -9,10 +11,17 @@ import java.util.concurrent.TimeUnit;
 public final class MemoryBudget {
     private record Waiter(HttpExchange exchange, long byteCount, Runnable task) {}
 
+    /** The bytes of one exchange. Its completion is one of the holders. */
+    private static final class Reservation {
+        long byteCount;
+        int holderCount = 1;
+    }
+
     private static final long MAX_WAIT_SECONDS = 30;
 
     private final long capacityBytes;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
+    private final Map<HttpExchange, Reservation> reservations = new HashMap<>();
     private long usedBytes;
     private boolean isResuming;
 
@@ -31,8 +40,8 @@ public final class MemoryBudget {
 
     /**
      * Runs {@code task} once {@code byteCount} is reserved, in arrival order, unless the exchange completes first. It
-     * gets 503 if it waits too long. The
-     * queue is bounded by the connection limit, since a connection has one exchange at a time.
+     * gets 503 if it waits too long. The queue is bounded by the connection limit, since a connection has one exchange at
+     * a time.
      */
     public void reserve(HttpExchange exchange, long byteCount, Runnable task) {
         if (exchange.isComplete()) {
@@ -53,6 +62,16 @@ public final class MemoryBudget {
         });
     }
 
+    /** Keeps the exchange's bytes reserved until the returned action runs, for work that continues after a disconnect. */
+    public Runnable retainReservation(HttpExchange exchange) {
+        Reservation reservation = reservations.get(exchange);
+        if (reservation == null) {
+            return () -> {};
+        }
+        reservation.holderCount++;
+        return () -> releaseReservation(reservation);
+    }
+
     private void expireWaiter(Waiter waiter) {
         if (waiters.contains(waiter)) {
             waiter.exchange()
@@ -68,10 +87,22 @@ public final class MemoryBudget {
 
     private void holdUntilCompletion(HttpExchange exchange, long byteCount) {
         usedBytes += byteCount;
-        exchange.addCompletionListener(() -> {
-            usedBytes -= byteCount;
+        boolean isNew = !reservations.containsKey(exchange);
+        Reservation reservation = reservations.computeIfAbsent(exchange, _ -> new Reservation());
+        reservation.byteCount += byteCount;
+        if (isNew) {
+            exchange.addCompletionListener(() -> {
+                reservations.remove(exchange);
+                releaseReservation(reservation);
+            });
+        }
+    }
+
+    private void releaseReservation(Reservation reservation) {
+        if (--reservation.holderCount == 0) {
+            usedBytes -= reservation.byteCount;
             resumeWaiters();
-        });
+        }
     }
 
     private void resumeWaiters() {

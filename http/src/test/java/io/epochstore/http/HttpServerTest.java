@@ -167,8 +167,10 @@ class HttpServerTest {
         assertThat(waiting.readReply().status()).isEqualTo(200);
     }
 
-    @Test
-    void stopsWritingToClientThatDoesNotRead() throws Exception {
+    /** A small pending chunk leaves the channel below its high water mark, and so writable. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 16 << 10})
+    void stopsWritingToClientThatDoesNotRead(int chunkBytes) throws Exception {
         startServer(SHORT_TIMEOUT);
         connect().sendText("GET /hold HTTP/1.1\n\n");
         HttpExchange exchange = heldExchanges.take();
@@ -177,10 +179,10 @@ class HttpServerTest {
         loop.execute(() -> {
             exchange.addCompletionListener(() -> completion.complete(null));
             exchange.beginResponse(OK, Long.MAX_VALUE);
-            writeChunks(exchange, chunkCount);
+            writeChunks(exchange, new byte[chunkBytes], chunkCount);
         });
         completion.get();
-        assertThat(chunkCount.get()).isLessThan(64);
+        assertThat(chunkCount.get() * chunkBytes).isLessThan(64 << 20);
     }
 
     @Test
@@ -217,6 +219,28 @@ class HttpServerTest {
     }
 
     @Test
+    void keepsRetainedReservationPastCompletionOfItsExchange() throws Exception {
+        connect().sendText("GET /hold HTTP/1.1\n\n");
+        connect().sendText("GET /hold HTTP/1.1\n\n");
+        HttpExchange first = heldExchanges.take();
+        HttpExchange second = heldExchanges.take();
+        MemoryBudget budget = new MemoryBudget(10);
+
+        CompletableFuture.runAsync(
+                        () -> {
+                            assertThat(budget.tryReserve(first, 10)).isTrue();
+                            Runnable releaseMemory = budget.retainReservation(first);
+                            first.sendEmpty(OK);
+                            assertThat(budget.tryReserve(second, 10)).isFalse();
+                            releaseMemory.run();
+                            assertThat(budget.tryReserve(second, 10)).isTrue();
+                            second.sendEmpty(OK);
+                        },
+                        loop)
+                .get();
+    }
+
+    @Test
     void finishesExchangeInProgressOnClose() throws Exception {
         RawConnection idle = connect();
         assertThat(idle.sendText("GET /echo/a HTTP/1.1\n\n").readReply().status())
@@ -230,9 +254,9 @@ class HttpServerTest {
         closing.get();
     }
 
-    private static void writeChunks(HttpExchange exchange, AtomicLong chunkCount) {
+    private void writeChunks(HttpExchange exchange, byte[] chunk, AtomicLong chunkCount) {
         chunkCount.incrementAndGet();
-        exchange.writeContent(new byte[1 << 20], () -> writeChunks(exchange, chunkCount));
+        exchange.writeContent(chunk, () -> loop.execute(() -> writeChunks(exchange, chunk, chunkCount)));
     }
 
     private int getStatus(String path, String authorization) throws IOException {

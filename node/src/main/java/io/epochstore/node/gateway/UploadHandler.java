@@ -112,7 +112,13 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
             BlobSource source,
             @Nullable Long epoch,
             Consumer<PutResult.Saved> onSaved) {
+        if (exchange.isComplete()) {
+            source.close();
+            return;
+        }
+        Runnable releaseMemory = budget.retainReservation(exchange);
         Consumer<PutResult> callback = result -> {
+            releaseMemory.run();
             switch (result) {
                 case PutResult.Saved saved -> onSaved.accept(saved);
                 case Failed failure -> exchange.sendFailure(ApiErrors.convertFailure(failure));
