@@ -22,8 +22,8 @@ first is 8 ms overdue. With the first request dropped, a write takes under 25 ms
 
 ## Reads
 
-- The replica with the fewest pending reads is asked, with ties broken at random. A fixed replica for each digest would use the
-  page cache better, but would put a hot blob on one node. That trade-off is not measured yet.
+- At first the replica with the fewest pending reads was asked. A blob that is not hot now has a home replica, so that one node
+  caches it; see large-blobs.md.
 - A hedge budget alone runs out when a node pauses. So leaving a node that has answered nothing is failover and is free, and the
   budget applies only to hedges against nodes that still answer.
 - Pings restore a node, not user reads. A paused node received 1 of 1,000 reads. With a node paused, killed or isolated, each of
@@ -38,8 +38,8 @@ Bounding all bytes in flight to a node would skip third copies on a healthy clus
 copy them. Only the writes that have already returned are outside the caller's control, so only they count toward the node's
 limit of 16 MiB.
 
-Each replica's upload reads the source by itself. Sharing chunks would save reads from the page cache, but would tie the two
-fast replicas to the slow one. The write owns its source, so that a large third copy can finish after the call has returned.
+The three uploads share the chunks of one window. One that falls further behind reads the source by itself, so the two fast
+replicas are not tied to the slow one. The write owns its source, so that a large third copy can finish after the call has returned.
 
 ## Mistakes found in review
 

@@ -10,7 +10,7 @@ import java.util.List;
  * @param seeds storage nodes from which to get the first map, and to try when no node of the map answers
  * @param timeout how long an operation on a small blob is retried
  * @param maxOperationCount the operations in flight above which a new one fails with {@code OVERLOADED}
- * @param forwardsWrites whether the client sends a blob once, to a replica that forwards it. That triples the write rate of
+ * @param forwardsWrites whether the client sends a blob once, to a replica that forwards it. That speeds up
  *     a client whose own link is the limit. It is off by default because it costs server CPU and a second hop, and a
  *     silent replica delays the writes that pass through it (journal/write-forwarding.md)
  */
