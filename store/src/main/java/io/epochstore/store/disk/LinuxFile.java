@@ -24,6 +24,9 @@ final class LinuxFile implements DiskFile {
     /** Holds the largest record, so that a read which misses the cache is one request to the device. */
     private static final int MAX_BUFFER_BYTES = (1 << 20) + 4096;
 
+    /** Cached content is read in pieces of this size, so that the buffer stays in the CPU's cache between its two copies. */
+    private static final int READ_PIECE_BYTES = 132 << 10;
+
     private static final int WRITE_UNIT_BYTES = 512 << 10;
     private static final int BLOCK_BYTES = 4096;
     private static final int MIN_DIRECT_PART_BYTES = 256 << 10;
@@ -87,7 +90,11 @@ final class LinuxFile implements DiskFile {
     @Override
     public void read(long position, byte[]... parts) throws IOException {
         PartCursor cursor = new PartCursor(parts);
-        for (long next = position; cursor.getRemainingBytes() > 0; ) {
+        long next = position;
+        while (cursor.getRemainingBytes() > READ_PIECE_BYTES && tryCopyCached(cursor, next, READ_PIECE_BYTES)) {
+            next += READ_PIECE_BYTES;
+        }
+        while (cursor.getRemainingBytes() > 0) {
             int length = (int) Math.min(MAX_BUFFER_BYTES, cursor.getRemainingBytes());
             MemorySegment buffer = SCRATCH.get().getBuffer(length);
             int readCount = callChecked(LibC.PREAD, descriptor, buffer.address(), length, next);
@@ -102,10 +109,11 @@ final class LinuxFile implements DiskFile {
     @Override
     public boolean tryReadCached(long position, byte[]... parts) {
         PartCursor cursor = new PartCursor(parts);
-        if (cursor.getRemainingBytes() > MAX_BUFFER_BYTES) {
-            return false;
-        }
-        int length = (int) cursor.getRemainingBytes();
+        return cursor.getRemainingBytes() <= MAX_BUFFER_BYTES
+                && tryCopyCached(cursor, position, (int) cursor.getRemainingBytes());
+    }
+
+    private boolean tryCopyCached(PartCursor cursor, long position, int length) {
         Scratch scratch = SCRATCH.get();
         MemorySegment buffer = scratch.getBuffer(length);
         scratch.structure.set(ValueLayout.JAVA_LONG, 0, buffer.address());
