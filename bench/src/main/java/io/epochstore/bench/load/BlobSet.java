@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class BlobSet {
     private static final int MAX_ATTEMPTS = 3;
     private static final int MAX_CONCURRENCY = 2048;
+
+    /** Of all generators together. */
+    private static final int MAX_CLUSTER_CONCURRENCY = 8192;
+
     private static final long TARGET_IN_FLIGHT_BYTES = 64 << 20;
     private static final int MAX_RETRIED_FAILURES = 5000;
 
@@ -44,7 +48,8 @@ public final class BlobSet {
         this.catalog = context.catalog();
         this.preload = context.preload();
         this.share = context.share();
-        double totalConcurrency = Math.min(MAX_CONCURRENCY, TARGET_IN_FLIGHT_BYTES / catalog.estimateMeanSize());
+        int maxConcurrency = Math.min(MAX_CONCURRENCY, MAX_CLUSTER_CONCURRENCY / share.count());
+        double totalConcurrency = Math.min(maxConcurrency, TARGET_IN_FLIGHT_BYTES / catalog.estimateMeanSize());
         this.concurrency = Math.max(1, (int) totalConcurrency / instances.size());
     }
 
