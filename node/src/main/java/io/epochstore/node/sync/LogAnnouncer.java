@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LogAnnouncer {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_DELAY_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
@@ -65,9 +66,13 @@ public final class LogAnnouncer {
         });
     }
 
-    /** The random delay spreads the pulls that follow over the interval. */
+    /**
+     * The random delay spreads the pulls that follow. It grows with the number of peers, so that a node sends about 40
+     * announcements a second however large the cluster is.
+     */
     private void scheduleAnnouncement(int peerId) {
-        context.loop().schedule(context.loop().getRandom().nextLong(INTERVAL_NANOS), () -> sendAnnouncement(peerId));
+        long maxDelayNanos = Math.max(INTERVAL_NANOS, MAX_DELAY_NANOS_PER_PEER * pendingByPeer.size());
+        context.loop().schedule(context.loop().getRandom().nextLong(maxDelayNanos), () -> sendAnnouncement(peerId));
     }
 
     private void sendAnnouncement(int peerId) {
