@@ -46,6 +46,7 @@ final class ClientConnection extends FramedConnection {
     private long lastRequestNanos;
     private long firstTimeoutNanos;
     private boolean isSilent;
+    private boolean isActive;
     private long closeNanos;
     private @Nullable Failure closeFailure;
 
@@ -75,6 +76,19 @@ final class ClientConnection extends FramedConnection {
     /** Whether the connection closed so long ago that its backoff can be forgotten. */
     boolean isExpired(long nowNanos) {
         return isClosed() && nowNanos - closeNanos >= 2 * MAX_BACKOFF_NANOS;
+    }
+
+    /** Marks the connection as one whose timeouts need frequent checks, and returns whether it was unmarked. */
+    boolean activate() {
+        boolean wasIdle = !isActive;
+        isActive = true;
+        return wasIdle;
+    }
+
+    /** Removes the mark of {@link #activate} if no timeout is running, and returns whether it did. */
+    boolean deactivateIfIdle() {
+        isActive = !isClosed() && (pendingRequests.getCount() > 0 || isSilent);
+        return !isActive;
     }
 
     /** Queues a request and returns null, or returns why it cannot be sent. */

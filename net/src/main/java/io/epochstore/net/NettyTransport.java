@@ -26,14 +26,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyTransport implements Transport {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int SWEEPS_PER_FULL_SWEEP = 25;
 
     private final NettyEventLoop loop;
     private final @Nullable ClientCredentials credentials;
     private final Map<Endpoint, ClientConnection> interactiveConnections = new HashMap<>();
     private final Map<Endpoint, ClientConnection> bulkConnections = new HashMap<>();
+    private final List<ClientConnection> activeConnections = new ArrayList<>();
     private final @Nullable InetSocketAddress localAddress;
     private @Nullable UUID clusterId;
     private boolean isSweepScheduled;
+    private long sweepCount;
 
     /**
      * Creates a transport.
@@ -69,6 +72,9 @@ public final class NettyTransport implements Transport {
             connection.connect(clusterId, credentials);
             scheduleSweep();
         }
+        if (connection.activate()) {
+            activeConnections.add(connection);
+        }
         Failure failure = connection.sendRequest(request, nowNanos, timeoutNanos, handler);
         if (failure != null) {
             loop.execute(() -> handler.accept(failure));
@@ -95,17 +101,25 @@ public final class NettyTransport implements Transport {
         }
     }
 
-    /** One periodic pass replaces a timer for each request. */
+    /** One periodic pass replaces a timer for each request. Most passes skip the idle connections, which may be many. */
     private void sweepConnections() {
         isSweepScheduled = false;
         long nowNanos = loop.readNanos();
-        for (Map<Endpoint, ClientConnection> connections : List.of(interactiveConnections, bulkConnections)) {
-            connections.values().removeIf(connection -> connection.isExpired(nowNanos));
-            // A copy, because the handlers of expired requests may open connections.
-            new ArrayList<>(connections.values()).forEach(connection -> connection.checkTimeouts(nowNanos));
-            if (!connections.isEmpty()) {
-                scheduleSweep();
+        boolean isFullSweep = ++sweepCount % SWEEPS_PER_FULL_SWEEP == 0;
+        // A copy, because the handlers of expired requests may open connections.
+        List<ClientConnection> dueConnections = new ArrayList<>();
+        if (isFullSweep) {
+            for (Map<Endpoint, ClientConnection> connections : List.of(interactiveConnections, bulkConnections)) {
+                connections.values().removeIf(connection -> connection.isExpired(nowNanos));
+                dueConnections.addAll(connections.values());
             }
+        } else {
+            dueConnections.addAll(activeConnections);
+        }
+        dueConnections.forEach(connection -> connection.checkTimeouts(nowNanos));
+        activeConnections.removeIf(ClientConnection::deactivateIfIdle);
+        if (!interactiveConnections.isEmpty() || !bulkConnections.isEmpty()) {
+            scheduleSweep();
         }
     }
 }
