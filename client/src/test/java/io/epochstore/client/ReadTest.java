@@ -12,6 +12,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Request.Ping;
+import io.epochstore.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -157,6 +158,24 @@ class ReadTest {
 
         assertThat(replica.requests.getFirst()).isInstanceOf(Ping.class);
         assertThat(replica.countRequests(ReadInline.class)).isGreaterThan(15);
+    }
+
+    @Test
+    void congestedReplicasGetFewExtraRequests() {
+        cluster.storeBlob(content, 1, 2, 3);
+        Duration latency = Duration.ofMillis(300);
+        cluster.network.setConditions(NetworkConditions.RELIABLE.withLatency(latency, latency));
+        int readCount = 2000;
+        long requestCount = 0;
+        for (int round = 0; round < 2; round++) {
+            long oldCount = cluster.countRequests(ReadInline.class);
+            for (int index = 0; index < readCount; index++) {
+                cluster.client.get(digest, result -> assertFound(result, content));
+                cluster.scheduler.runFor(Duration.ofMillis(1));
+            }
+            requestCount = cluster.countRequests(ReadInline.class) - oldCount;
+        }
+        assertThat(requestCount).isLessThan(readCount * 3 / 2);
     }
 
     @Test

@@ -58,6 +58,17 @@ final class ReadOperation extends LookupOperation {
 
     @Override
     void advance() {
+        if (!isQueued()) {
+            askNodes();
+        }
+    }
+
+    /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
+    private boolean isQueued() {
+        return answers != null && answers.isQueuedWithoutAlternative();
+    }
+
+    private void askNodes() {
         if (answers == null || answers.route.getEpoch() != context.router.getEpoch()) {
             Route route = context.router.findRoute(query.digest());
             if (route == null) {
@@ -83,11 +94,14 @@ final class ReadOperation extends LookupOperation {
 
     @Override
     void handleTick() {
+        if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
+            return;
+        }
         permitFreshEpochRetry();
         if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
             hedge(answers);
         }
-        advance();
+        askNodes();
         if (isStalled() && !isFinished()) {
             askSeeds();
         }

@@ -31,6 +31,7 @@ public final class Peer {
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
@@ -42,6 +43,8 @@ public final class Peer {
 
     private int pendingReadCount;
     private long lastProgressNanos;
+    private boolean hasAnswered;
+    private long lastAnswerNanos;
     private long meanLatencyNanos;
     private long backlogBytes;
 
@@ -106,6 +109,11 @@ public final class Peer {
         return nodeId != SEED_ID && router.isSuspected(nodeId);
     }
 
+    /** Whether the node is working, however slowly, as opposed to stopped or unreachable. */
+    public boolean hasAnsweredRecently() {
+        return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
+    }
+
     /** Called when a read of this node is overdue. Marks the node as impaired if it has answered nothing meanwhile. */
     public void checkSilence() {
         if (pendingReadCount > 0
@@ -129,6 +137,8 @@ public final class Peer {
             markImpaired();
         } else {
             lastProgressNanos = nowNanos;
+            lastAnswerNanos = nowNanos;
+            hasAnswered = true;
             router.observeEpoch(getResponseEpoch(response), this);
         }
     }
