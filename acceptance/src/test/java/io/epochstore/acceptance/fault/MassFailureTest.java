@@ -91,6 +91,8 @@ class MassFailureTest {
                 ? Optional.of(new LoopDisk(fixture, fixture.getClusterDirectory()))
                 : Optional.empty();
         LoadedCluster cluster = LoadedCluster.start(fixture, createOptions());
+        // Before the disk is unmounted, which hides the manifest with the PIDs from the fixture.
+        fixture.addResource((AutoCloseable) cluster.processes()::killAll);
         disk.ifPresent(LoopDisk::syncFileSystem); // The launcher's own files are not under test.
         var ledger = new LedgerObserver(fixture);
         cluster.load().saveBlobs(4, 3 * Limits.CHUNK_BYTES);
