@@ -68,3 +68,10 @@ only what differs; it is also the one place that creates elements, and never par
 Screenshots led to these changes: node details follow `pointermove`, because a new health check moved the page and fired
 `pointerover` on another node; the history hides data movement by default, since one `add` made about 200 such epochs; racks
 got separators; and the state's label moved to a second line, where it no longer cuts off the name.
+
+## Measuring TLS
+
+The first attempt used `bench micro mix` at a load average of 75 to 89, and was stopped after two pairs: 172 and 294 µs of
+server CPU per operation without TLS, and 87 and 81 µs with it, at rates from 6,000 to 45,000 a second. The noise was larger
+than the effect, probably because the shared disk set the rate and so the size of each batch. Reads alone do not wait for
+the disk; [their figures](../docs/security.md#what-tls-costs) have the expected sign in all three pairs.
