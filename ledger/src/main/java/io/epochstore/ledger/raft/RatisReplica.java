@@ -48,6 +48,7 @@ final class RatisReplica implements Closeable {
 
     private final Voter self;
     private final RaftGroupId groupId;
+    private final Path storageDirectory;
     private final RatisRpc rpc;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
@@ -68,6 +69,7 @@ final class RatisReplica implements Closeable {
             throws IOException {
         this.self = identity.voter();
         this.groupId = RaftGroupId.valueOf(identity.clusterId());
+        this.storageDirectory = storageDirectory;
         this.rpc = rpc;
         this.stateMachine = stateMachine;
         server = RaftServer.newBuilder()
@@ -84,6 +86,7 @@ final class RatisReplica implements Closeable {
     /** Loads the snapshot and the log. */
     void start() throws IOException {
         try {
+            TornLogTail.truncateOpenSegments(storageDirectory);
             server.start();
         } catch (IOException | RuntimeException e) {
             Throwable cause = e;

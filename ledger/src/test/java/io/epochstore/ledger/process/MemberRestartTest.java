@@ -8,7 +8,10 @@ import io.epochstore.core.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,6 +39,36 @@ class MemberRestartTest {
             ledger.startMembers(3);
             ledger.waitUntilReady(2, 3);
             assertThat(ledger.getEpoch(2)).isEqualTo(epoch);
+        }
+    }
+
+    /** A power loss leaves some sectors of an append unwritten, within the segment's preallocated zeros. */
+    @Test
+    void restartsAfterTornAppendsOnAllMembersButRefusesOtherDamage() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.setScrubRate(1, 1000);
+            long epoch = ledger.getEpoch(1);
+            ledger.stopMembers(1, 2, 3);
+            byte[] record = new byte[2 + 4096 + Integer.BYTES];
+            Arrays.fill(record, (byte) 1);
+            record[0] = (byte) 0x80; // The length 4096.
+            record[1] = 0x20;
+
+            Path segment = findOpenSegment(ledger, 3);
+            byte[] intactBytes = Files.readAllBytes(segment);
+            Files.write(segment, record, StandardOpenOption.APPEND);
+            assertThatThrownBy(() -> ledger.startMembers(3)).hasMessageContaining("cannot load the Raft log");
+            Files.write(segment, intactBytes);
+
+            for (int member = 1; member <= 3; member++) {
+                byte[] tornBytes = Arrays.copyOf(record, 1 << 16);
+                // The record's start, middle or end is missing.
+                Arrays.fill(tornBytes, (member - 1) * 1600, (member - 1) * 1600 + 1024, (byte) 0);
+                Files.write(findOpenSegment(ledger, member), tornBytes, StandardOpenOption.APPEND);
+            }
+            ledger.startMembers(1, 2, 3);
+            ledger.waitUntilReady(1, 2, 3);
+            assertThat(ledger.getEpoch(1)).isEqualTo(epoch);
         }
     }
 
@@ -171,5 +204,13 @@ class MemberRestartTest {
 
     private static List<String> listRaftIds(TestLedger ledger) {
         return ledger.awaitFresh(1, "/v1/ledger/members").findValuesAsString("raft_id");
+    }
+
+    private static Path findOpenSegment(TestLedger ledger, int member) throws IOException {
+        try (Stream<Path> files = Files.walk(ledger.getDirectory(member))) {
+            return files.filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 }
