@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
-    private Runnable stepListener = () -> {};
     private long nowNanos;
     private long nextSequence;
     private long stepCount;
@@ -42,11 +41,6 @@ public final class Scheduler {
     /** Returns the event loop of a new process. A restarted process needs a new loop. */
     public SimulatedLoop createLoop() {
         return new SimulatedLoop(this);
-    }
-
-    /** Sets the task that runs after every step, such as an invariant check. */
-    public void setStepListener(Runnable listener) {
-        stepListener = listener;
     }
 
     /** Schedules a task that belongs to no process. */
@@ -90,7 +84,6 @@ public final class Scheduler {
                 nowNanos = event.dueNanos;
                 stepCount++;
                 task.run();
-                stepListener.run();
                 return true;
             }
         }

@@ -27,8 +27,4 @@ public record OperationRequest(
     public OperationRequest withDryRun() {
         return new OperationRequest(type, nodes, digests, reason, true, expectedEpoch);
     }
-
-    public OperationRequest withExpectedEpoch(long epoch) {
-        return new OperationRequest(type, nodes, digests, reason, dryRun, epoch);
-    }
 }

@@ -6,8 +6,4 @@ import java.util.Set;
 public interface Authorizer {
     /** Returns the token's roles, implied ones included; none if the token is not valid. */
     Set<Role> getRoles(String token);
-
-    default boolean isAuthorized(String token, Role role) {
-        return getRoles(token).contains(role);
-    }
 }

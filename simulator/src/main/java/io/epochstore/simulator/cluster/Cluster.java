@@ -34,10 +34,6 @@ public final class Cluster {
         return new Endpoint(name, name, PORT);
     }
 
-    public ClusterShape getShape() {
-        return shape;
-    }
-
     public void addListener(ClusterListener listener) {
         listeners.add(listener);
     }
