@@ -1,6 +1,7 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.runtime.BatchPacer;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitQueue {
     private static final int MAX_CALLBACKS_PER_WRITE = 4096;
+    private static final int BYTES_PER_PACED_ITEM = 8 << 10;
 
     private final StoreContext context;
     private final BackgroundSaver checkpointSaver;
@@ -25,9 +27,9 @@ final class CommitQueue {
     /** The queued and running writes of new copies. */
     private final Map<Digest, Write> pendingWrites = new HashMap<>();
 
+    private final BatchPacer pacer;
     private @Nullable ActiveSegment activeSegment;
     private @Nullable Batch runningBatch;
-    private boolean isFlushScheduled;
     private long queuedBytes;
     private long nextSequence;
 
@@ -35,6 +37,7 @@ final class CommitQueue {
         this.context = context;
         this.checkpointSaver = checkpointSaver;
         this.replacedCopyConsumer = replacedCopyConsumer;
+        pacer = new BatchPacer(context.loop(), this::flushQueue);
         nextSequence = context.index().findUnusedSequence();
     }
 
@@ -106,14 +109,15 @@ final class CommitQueue {
         write.callbacks.add(callback);
         queue.add(write);
         queuedBytes += write.getQueuedBytes();
-        if (runningBatch == null && !isFlushScheduled) {
+        if (runningBatch == null) {
             // The other requests of this loop iteration join the batch.
-            isFlushScheduled = true;
-            context.loop().execute(() -> {
-                isFlushScheduled = false;
-                flushQueue();
-            });
+            pacer.requestBatch(getQueuedItemCount());
         }
+    }
+
+    /** A large write counts as several items, since it fills a batch sooner. */
+    private int getQueuedItemCount() {
+        return Math.max(queue.size(), (int) (queuedBytes / BYTES_PER_PACED_ITEM));
     }
 
     private void flushQueue() {
@@ -126,6 +130,10 @@ final class CommitQueue {
         }
         if (mustWaitForCheckpoint(queue.getFirst())) {
             checkpointSaver.requestSave();
+            return;
+        }
+        if (!pacer.isDue(getQueuedItemCount())) {
+            pacer.requestBatch(getQueuedItemCount());
             return;
         }
         if (activeSegment == null) {
@@ -142,6 +150,7 @@ final class CommitQueue {
                             : nextSequence++);
         }
         runningBatch = batch;
+        pacer.recordBatch(batch.items.size());
         context.tasks()
                 .submitTimedWrite(
                         context.executors().commit(),

@@ -5,6 +5,7 @@ import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.ProbeAck;
+import io.epochstore.core.runtime.BatchPacer;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Setting;
@@ -61,6 +62,11 @@ public final class MajorityCheck {
     private final Deque<WriteWaiter> writeWaiters = new ArrayDeque<>();
     private final Deque<EpochWaiter> epochWaiters = new ArrayDeque<>();
 
+    private final BatchPacer pacer;
+
+    /** The writes that have arrived since the last probe. */
+    private int unprobedWriteCount;
+
     private long lastSequence;
     private long requiredSequence;
     private int nextMemberIndex;
@@ -78,6 +84,7 @@ public final class MajorityCheck {
         this.context = context;
         this.directory = directory;
         this.mapWatcher = mapWatcher;
+        this.pacer = new BatchPacer(context.loop(), this::sendProbes);
         this.nextSendNanos = context.loop().readNanos();
         context.view().addListener(map -> leaseNanos = map.settings().getValue(Setting.LEASE_TIME));
     }
@@ -102,6 +109,7 @@ public final class MajorityCheck {
         } else if (isCutOff || writeWaiters.size() >= MAX_WAITERS) {
             callback.complete(false);
         } else {
+            unprobedWriteCount++;
             writeWaiters.addLast(new WriteWaiter(requestProbe(), nowNanos, callback));
         }
     }
@@ -112,6 +120,7 @@ public final class MajorityCheck {
             callback.accept(0);
         } else {
             epochWaiters.addLast(new EpochWaiter(requestProbe(), context.loop().readNanos(), callback));
+            scheduleSend();
         }
     }
 
@@ -132,21 +141,32 @@ public final class MajorityCheck {
         return requiredSequence;
     }
 
+    /** Writes also wait for a paced sync, so pacing their probes adds little latency. Reads of the epoch are not paced. */
+    private boolean isPaced() {
+        return epochWaiters.isEmpty() && !pacer.isDue(unprobedWriteCount);
+    }
+
     private void scheduleSend() {
-        if (!isSendScheduled) {
-            isSendScheduled = true;
-            long delayNanos = nextSendNanos - context.loop().readNanos();
-            if (delayNanos > 0) {
-                context.loop().schedule(delayNanos, this::sendProbes);
-            } else {
-                context.loop().execute(this::sendProbes);
-            }
+        if (isSendScheduled) {
+            return;
         }
+        if (isPaced()) {
+            pacer.requestBatch(unprobedWriteCount);
+            return;
+        }
+        isSendScheduled = true;
+        context.loop().schedule(Math.max(0, nextSendNanos - context.loop().readNanos()), () -> {
+            isSendScheduled = false;
+            sendProbes();
+        });
     }
 
     private void sendProbes() {
-        isSendScheduled = false;
         if (writeWaiters.isEmpty() && epochWaiters.isEmpty()) {
+            return;
+        }
+        if (isPaced() || context.loop().readNanos() - nextSendNanos < 0) {
+            scheduleSend();
             return;
         }
         long sequence = lastSequence + 1;
@@ -170,6 +190,10 @@ public final class MajorityCheck {
         member.isBusy = true;
         member.sentSequence = sequence;
         lastSequence = sequence;
+        if (unprobedWriteCount > 0) {
+            pacer.recordBatch(unprobedWriteCount);
+            unprobedWriteCount = 0;
+        }
         nextSendNanos = context.loop().readNanos() + spacingNanos;
         context.transport()
                 .sendRequest(
