@@ -27,6 +27,9 @@ final class ReadOperation extends LookupOperation {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_SEEDS_PER_TICK = 4;
 
+    /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
+    private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Weights of the criteria by which a node is chosen. The number of its pending reads has weight 1. */
     private static final long AVOIDED_COST = 1L << 40;
 
@@ -87,8 +90,22 @@ final class ReadOperation extends LookupOperation {
             askRemainingNodes(answers, isStalled());
         }
         if (!answers.expectsPromptAnswer() && !answers.isCoveredByAbsent()) {
-            context.readFailoverCount += answers.countAnswers(Answer.UNASKED) > 0 ? 1 : 0;
-            askBestNode(answers);
+            failOver(answers);
+        }
+    }
+
+    /**
+     * Asks another node. If that is as impaired as one whose answer is pending, the cause is probably overload, which
+     * more requests would sustain. So such a request needs the budget for hedges.
+     */
+    private void failOver(ReplicaAnswers current) {
+        int index = findBestNode(current);
+        if (index >= 0
+                && (!current.route.isAvoided(index)
+                        || current.countAnswers(Answer.PENDING) == 0
+                        || context.router.getHedgePolicy().tryAcquireHedge())) {
+            context.readFailoverCount++;
+            askNode(current, index);
         }
     }
 
@@ -102,7 +119,7 @@ final class ReadOperation extends LookupOperation {
             hedge(answers);
         }
         askNodes();
-        if (isStalled() && !isFinished()) {
+        if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
             askSeeds();
         }
     }
@@ -132,8 +149,15 @@ final class ReadOperation extends LookupOperation {
         }
     }
 
-    /** Asks the unasked node with the lowest cost. Only a hot blob is spread over its replicas, and cached by all. */
     private void askBestNode(ReplicaAnswers current) {
+        int index = findBestNode(current);
+        if (index >= 0) {
+            askNode(current, index);
+        }
+    }
+
+    /** Returns the unasked node with the lowest cost, or -1. Only a hot blob is spread over its replicas. */
+    private int findBestNode(ReplicaAnswers current) {
         Route route = current.route;
         int peerCount = route.getPeerCount();
         int startIndex = isHot ? context.loop.getRandom().nextInt(ReplicaSet.SIZE) : Route.getHomeIndex(query.digest());
@@ -154,9 +178,7 @@ final class ReadOperation extends LookupOperation {
                 }
             }
         }
-        if (bestIndex >= 0) {
-            askNode(current, bestIndex);
-        }
+        return bestIndex;
     }
 
     private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
