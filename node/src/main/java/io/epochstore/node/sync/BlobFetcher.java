@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobFetcher {
     private static final int MAX_BATCH_BLOBS = 256;
-    private static final int MAX_BATCH_BYTES = 512 << 10;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_UNAVAILABLE_DIGESTS = 64;
     private static final long UNAVAILABLE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long SOURCE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(3);

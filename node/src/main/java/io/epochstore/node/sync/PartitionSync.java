@@ -62,6 +62,7 @@ final class PartitionSync {
 
     private Assignment assignment;
     private List<NodeInfo> namedNodes = List.of();
+    private List<NodeInfo> mapNodes = List.of();
     private int liveCopies;
 
     /** The epoch for which evidence is being collected, or 0. */
@@ -77,8 +78,13 @@ final class PartitionSync {
     }
 
     /** Follows {@code map}, and returns whether the assignment or its nodes changed. */
+    @SuppressWarnings("ReferenceEquality") // A delta keeps the instances that it does not change.
     boolean update(ClusterMap map) {
         Assignment newAssignment = map.getAssignment(partition);
+        if (newAssignment == assignment && map.nodes() == mapNodes) {
+            return false;
+        }
+        mapNodes = map.nodes();
         List<NodeInfo> newNamedNodes =
                 newAssignment.listNamedNodeIds().stream().map(map::getNode).toList();
         if (newAssignment.equals(assignment) && newNamedNodes.equals(namedNodes)) {

@@ -6,24 +6,30 @@ import io.epochstore.node.membership.LocalView;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the bytes that this node fetches. The ledger's budget is the ceiling. Below it, the rate halves while clients
- * see latency above {@code repair_latency_target}, and recovers when they do not.
+ * Paces the bytes that this node fetches. The ledger's budget is the ceiling, and the rate of a node without clients.
+ * With clients, the rate grows while it is the limit, and halves while requests take longer than {@code
+ * repair_latency_target} or the event loop runs late. Its floor rises as long as a backlog lasts, so that repair starts
+ * slowly and yet ends under any load. See {@code journal/repair-pacing.md}.
  */
 public final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Client latency can slow repair to this share of the budget, and never stop it. */
-    private static final double MIN_SHARE = 1.0 / 32;
+    private static final double INITIAL_FLOOR_BYTES_PER_SECOND = 3 << 20;
+    private static final double FINAL_FLOOR_BYTES_PER_SECOND = 32 << 20;
+    private static final double FLOOR_GROWTH_PER_WINDOW = 1.03;
+    private static final double RATE_GROWTH_PER_WINDOW = 1.1;
 
-    private static final double RECOVERY_FACTOR = 1.25;
+    private static final int LATENCY_TARGET_PER_LOOP_DELAY = 8;
     private static final int REQUESTS_PER_TOLERATED_SLOW_REQUEST = 200;
 
     private final EventLoop loop;
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
     private boolean hasLedgerBudget;
-    private double share = 1;
+    private boolean hasClients;
+    private double floorBytesPerSecond = INITIAL_FLOOR_BYTES_PER_SECOND;
+    private double rateBytesPerSecond = INITIAL_FLOOR_BYTES_PER_SECOND;
 
     /** The bytes fetched beyond what the rate has allowed so far; negative while there is credit. */
     private double debtBytes;
@@ -32,6 +38,8 @@ public final class RepairThrottle {
     private long windowStartNanos;
     private int requestCount;
     private int slowRequestCount;
+    private long maxLoopDelayNanos;
+    private boolean wasLimiting;
 
     public RepairThrottle(EventLoop loop, LocalView view) {
         this.loop = loop;
@@ -64,36 +72,52 @@ public final class RepairThrottle {
      */
     long tryAcquire(long byteCount, boolean isUrgent) {
         long nowNanos = loop.readNanos();
-        adjustShare(nowNanos);
-        double bytesPerNano = budgetBytesPerSecond * (isUrgent ? 1 : share) / 1e9;
+        adjustRate(nowNanos);
+        double limit = isUrgent || !hasClients ? Double.MAX_VALUE : rateBytesPerSecond;
+        double bytesPerNano = Math.min((double) budgetBytesPerSecond, limit) / 1e9;
         debtBytes = Math.max(debtBytes - bytesPerNano * (nowNanos - lastUpdateNanos), -bytesPerNano * MAX_BURST_NANOS);
         lastUpdateNanos = nowNanos;
         if (bytesPerNano == 0) {
             return WINDOW_NANOS;
         }
         if (debtBytes > 0) {
+            wasLimiting = true;
             return Math.clamp((long) (debtBytes / bytesPerNano), 100_000, WINDOW_NANOS);
         }
         debtBytes += (double) byteCount;
         return 0;
     }
 
-    private void adjustShare(long nowNanos) {
+    /** Records how late the loop ran a timer. Requests wait as long, before their service time starts. */
+    void recordLoopDelay(long delayNanos) {
+        maxLoopDelayNanos = Math.max(maxLoopDelayNanos, delayNanos);
+    }
+
+    private void adjustRate(long nowNanos) {
         long elapsedWindows = (nowNanos - windowStartNanos) / WINDOW_NANOS;
         if (elapsedWindows == 0) {
             return;
         }
-        if (requestCount == 0) {
-            share = 1;
-        } else if (slowRequestCount > requestCount / REQUESTS_PER_TOLERATED_SLOW_REQUEST) {
-            share = Math.max(MIN_SHARE, share / 2);
-        } else if (elapsedWindows > 10) {
-            share = 4 * MIN_SHARE; // Repair begins on a node that serves clients: start slowly.
-        } else {
-            share = Math.min(1, share * RECOVERY_FACTOR);
-        }
+        // Only a rate that is in use has been shown to be harmless, so an unused one decays.
+        double busyWindows = wasLimiting ? 1 : 0;
+        double idleWindows = (double) elapsedWindows - busyWindows;
+        floorBytesPerSecond = Math.clamp(
+                floorBytesPerSecond * Math.pow(FLOOR_GROWTH_PER_WINDOW, busyWindows - idleWindows / 2),
+                INITIAL_FLOOR_BYTES_PER_SECOND,
+                FINAL_FLOOR_BYTES_PER_SECOND);
+        double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
+        double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
+        rateBytesPerSecond = Math.min(Math.max(nextRate, floorBytesPerSecond), (double) budgetBytesPerSecond);
+        hasClients = requestCount >= elapsedWindows;
         windowStartNanos = nowNanos;
         requestCount = 0;
         slowRequestCount = 0;
+        maxLoopDelayNanos = 0;
+        wasLimiting = false;
+    }
+
+    private boolean isCongested() {
+        return slowRequestCount > requestCount / REQUESTS_PER_TOLERATED_SLOW_REQUEST
+                || maxLoopDelayNanos > latencyTargetNanos / LATENCY_TARGET_PER_LOOP_DELAY;
     }
 }

@@ -53,7 +53,11 @@ final class TransferScheduler {
     private void scheduleDispatch(long delayNanos) {
         if (!isDispatchScheduled && !queue.isEmpty()) {
             isDispatchScheduled = true;
-            loop.schedule(delayNanos, this::dispatch);
+            long dueNanos = loop.readNanos() + delayNanos;
+            loop.schedule(delayNanos, () -> {
+                throttle.recordLoopDelay(loop.readNanos() - dueNanos);
+                dispatch();
+            });
         }
     }
 
