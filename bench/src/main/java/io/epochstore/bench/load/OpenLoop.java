@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * whether or not earlier ones have finished, and latency counts from the intended start.
  */
 public final class OpenLoop {
-    private static final long TICK_NANOS = 250_000;
+    /** The operations of one tick share their system calls. The wait for the tick counts as latency. */
+    private static final long TICK_NANOS = 1_000_000;
+
     /** A backlog is started in slices, so that the loop reads answers in between. */
     private static final int MAX_OPERATIONS_PER_TICK = 512;
 
