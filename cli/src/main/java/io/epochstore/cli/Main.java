@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
+        footer = "%nRun `epochstore train` once after installing, so that servers start and reach full speed sooner.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {"0:done", "1:error", "2:usage", "3:refused as unsafe", "4:no quorum", "5:timeout"})
 public final class Main {
@@ -54,7 +55,7 @@ public final class Main {
     }
 
     /** Returns a parser for {@code arguments}. It has only the command that they name, which shortens the start. */
-    static CommandLine createCommandLine(String... arguments) {
+    public static CommandLine createCommandLine(String... arguments) {
         List<Class<?>> namedClasses = COMMAND_CLASSES.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Hands out loopback ports in ascending order. */
-final class PortAllocator implements AutoCloseable {
+public final class PortAllocator implements AutoCloseable {
     /** Automatic ports stay below the kernel's ephemeral range, so that no outgoing connection takes one. */
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
 
@@ -29,7 +29,7 @@ final class PortAllocator implements AutoCloseable {
     private int nextPort;
 
     /** Starts at {@code firstPort}, or with 0 in a block of ports that it reserves. */
-    PortAllocator(int firstPort) {
+    public PortAllocator(int firstPort) {
         this.isAutomatic = firstPort == 0;
         this.nextPort = firstPort;
     }
@@ -48,7 +48,7 @@ final class PortAllocator implements AutoCloseable {
     }
 
     /** Returns the next {@code count} ports that are free. */
-    synchronized List<Integer> allocatePorts(int count) {
+    public synchronized List<Integer> allocatePorts(int count) {
         List<Integer> ports = new ArrayList<>();
         while (ports.size() < count) {
             if (isAutomatic && (nextPort == 0 || (nextPort - FIRST_AUTOMATIC_PORT) % BLOCK_SIZE == 0)) {

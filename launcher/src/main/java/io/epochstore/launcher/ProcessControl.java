@@ -198,8 +198,12 @@ final class ProcessControl {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        String cacheFile = System.getProperty("epochstore.server.cache", "");
+        if (!cacheFile.isEmpty()) {
+            jvmOptions.add("-XX:AOTCache=" + cacheFile);
+        }
         if (options.heapSize() != null) {
-            jvmOptions.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+            jvmOptions.removeIf(option -> option.matches("-Xm[sn].*|.*(AlwaysPreTouch|TransparentHugePages)"));
             jvmOptions.add("-Xmx" + options.heapSize());
         }
         Arrays.stream(System.getenv()

@@ -1,6 +1,7 @@
-package io.epochstore.cli;
+package io.epochstore.cli.training;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.cli.Main;
 import io.epochstore.core.Digest;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.PrivateFiles;
@@ -14,15 +15,15 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The training run of the JVM's ahead-of-time cache, which {@code bin/epochstore} creates. It runs the common commands
+ * The training run of the short commands' ahead-of-time cache, which {@code bin/epochstore} creates. It runs the common commands
  * against a server of its own that returns one fixed document, so that their classes are loaded and linked.
  */
-public final class StartupTraining {
+public final class CommandTraining {
     private static final byte[] DOCUMENT = """
             {"id": 1, "state": "done", "epoch": 1, "ledger": {}, "entries": [{}], "operations": [{}],
              "nodes": [{"name": "node-1", "state": "ACTIVE", "health": "UP"}]}""".getBytes(StandardCharsets.UTF_8);
 
-    private StartupTraining() {}
+    private CommandTraining() {}
 
     public static void main(String[] arguments) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
