@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 public final class LogPuller {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_PULL_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_PEER_BACKOFF_SHIFT = 4;
     private static final int MAX_GAP_BACKOFF_SHIFT = 7;
     private static final int MAX_CURSORS_PER_PULL = 256;
@@ -54,6 +55,7 @@ public final class LogPuller {
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final BackfillSlots slots = new BackfillSlots();
     private long incarnation;
+    private boolean isFollowingMap;
 
     public LogPuller(
             NodeContext context, NamedPartitions namedPartitions, BlobFetcher fetcher, Runnable reportListener) {
@@ -119,9 +121,11 @@ public final class LogPuller {
                 }
             }
         });
+        isFollowingMap = true;
         changed.forEach(this::releaseIdleSlot);
         assignSlots();
         changed.forEach(sync -> sync.listSources().forEach(this::enqueue));
+        isFollowingMap = false;
         if (!changed.isEmpty()) {
             // This node is a source for itself, behind the same fence as any other.
             NodeInfo self = view.getSelf();
@@ -145,9 +149,14 @@ public final class LogPuller {
             peer.queue.add(source);
             if (!peer.isBusy) {
                 peer.isBusy = true;
-                context.loop().execute(() -> sendPull(source.nodeId, peer));
+                context.loop().schedule(choosePullDelayNanos(), () -> sendPull(source.nodeId, peer));
             }
         }
+    }
+
+    /** Spreads the pulls that follow a new map, since all nodes adopt it at once and that already delays their requests. */
+    private long choosePullDelayNanos() {
+        return isFollowingMap ? context.loop().getRandom().nextLong(MAX_PULL_JITTER_NANOS) : 0;
     }
 
     private void sendPull(int peerId, Peer peer) {

@@ -16,8 +16,9 @@ public final class RepairThrottle {
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final double INITIAL_FLOOR_BYTES_PER_SECOND = 3 << 20;
-    private static final double FINAL_FLOOR_BYTES_PER_SECOND = 32 << 20;
-    private static final double FLOOR_GROWTH_PER_WINDOW = 1.03;
+    private static final double FINAL_FLOOR_BYTES_PER_SECOND = 96 << 20;
+    private static final double FLOOR_INCREMENT_BYTES_PER_SECOND = 256 << 10;
+    private static final double FLOOR_DECAY_PER_WINDOW = 0.995;
     private static final double RATE_GROWTH_PER_WINDOW = 1.1;
 
     private static final int LATENCY_TARGET_PER_LOOP_DELAY = 8;
@@ -102,7 +103,8 @@ public final class RepairThrottle {
         double busyWindows = wasLimiting ? 1 : 0;
         double idleWindows = (double) elapsedWindows - busyWindows;
         floorBytesPerSecond = Math.clamp(
-                floorBytesPerSecond * Math.pow(FLOOR_GROWTH_PER_WINDOW, busyWindows - idleWindows / 2),
+                floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
+                        + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND,
                 INITIAL_FLOOR_BYTES_PER_SECOND,
                 FINAL_FLOOR_BYTES_PER_SECOND);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
