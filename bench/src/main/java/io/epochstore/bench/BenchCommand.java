@@ -21,6 +21,7 @@ import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.run.TemporaryCluster;
 import io.epochstore.bench.run.WorkloadRun;
+import io.epochstore.bench.workload.Phase;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
 import io.epochstore.launcher.ClusterOptions;
@@ -81,7 +82,13 @@ public final class BenchCommand extends SupervisedCommand {
         Protocol protocol = load.getProtocol();
         ClusterOptions options =
                 servers.createClusterOptions(workload.cluster()).setPartitionable(workload.hasPartition());
-        int instanceCount = load.chooseInstanceCount(servers.confineGenerator(supervisor), workload.clientCount());
+        double peakRate = rateScale
+                * workload.phases().stream()
+                        .mapToDouble(Phase::opsPerSecond)
+                        .max()
+                        .orElse(0);
+        int instanceCount =
+                load.chooseInstanceCount(servers.confineGenerator(supervisor), workload.clientCount(), peakRate);
         Report report;
         try (TemporaryCluster temporaryCluster = servers.createCluster(supervisor)) {
             LocalCluster cluster = temporaryCluster.startCluster(options, workload.getSpareNodeCount());

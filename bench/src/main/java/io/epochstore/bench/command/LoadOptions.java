@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The options of the client instances. */
 public final class LoadOptions {
+    private static final double OPS_PER_SECOND_PER_INSTANCE = 36_000;
+
     @Option(
             names = "--protocol",
             paramLabel = "native|forwarding|http",
@@ -18,7 +20,7 @@ public final class LoadOptions {
     @Option(
             names = "--instances",
             paramLabel = "N",
-            description = "Client instances, each with one thread (default: 3/4 of the generator's CPUs).")
+            description = "Client instances, each with one thread (default: 1/2 to 3/4 of the generator's CPUs).")
     private @Nullable Integer instanceCount;
 
     /** Returns {@code value}, or throws a {@link BenchException} that names the option. */
@@ -35,6 +37,16 @@ public final class LoadOptions {
                 .findFirst()
                 .orElseThrow(
                         () -> new BenchException("--protocol is '%s', expected native, forwarding or http", protocol));
+    }
+
+    /** Chooses fewer instances for a rate that does not need all, since each sends its own packets to every node. */
+    public int chooseInstanceCount(int cpuCount, int clientCount, double peakOpsPerSecond) {
+        int maxCount = chooseInstanceCount(cpuCount, clientCount);
+        if (instanceCount != null || getProtocol() == Protocol.HTTP) {
+            return maxCount;
+        }
+        int neededCount = (int) Math.ceil(peakOpsPerSecond / OPS_PER_SECOND_PER_INSTANCE);
+        return Math.min(maxCount, Math.max(neededCount, Math.max(2, cpuCount / 2)));
     }
 
     /** Leaves a quarter of the CPUs to the garbage collector, the compiler and the hashing of large blobs. */
