@@ -47,3 +47,11 @@ operation failed.
 | 10 of 40 drain, 2 killed | 25 blobs with one copy, for 12.9 s, of which `down_timeout` is 10 s. On 2 cores: 22 blobs, 16.0 s |
 | Held maps | 20 placement changes in 80 epochs; 338 writes saved, 2,797 met `STALE_EPOCH` |
 | Patching 5 nodes | 4,339,234 bytes moved for 4,351,985 missed |
+
+## A timeout in the first full test run
+
+In the first run of the whole suite, three consecutive writes in `DataApiTest` timed out, for about 15 s in all. Benchmarks
+were writing and deleting tens of GB on the same disk (load average 85). A duplicate write in the same seconds, which needs
+no fsync, took 0.16 s, so a stall of the disk is the likely cause; it was not observed directly. The first suspect was
+`LargeBlobTest`, which ran at the same time. Running the two together reproduced nothing, and an independent process saw no
+fsync above 0.4 s. The test was not changed.
