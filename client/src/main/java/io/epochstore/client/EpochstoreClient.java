@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,7 @@ public final class EpochstoreClient implements AutoCloseable {
             try {
                 long size;
                 try (OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW)) {
+                    copyPermissions(file, temporaryFile);
                     size = get(digest, output);
                 }
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -177,6 +179,14 @@ public final class EpochstoreClient implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read file=%s: %s".formatted(file, e), e);
+        }
+    }
+
+    /** The replacement of a private file must not become readable by others. */
+    private static void copyPermissions(Path source, Path target) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(source, PosixFileAttributeView.class);
+        if (view != null && Files.isRegularFile(source)) {
+            Files.setPosixFilePermissions(target, view.readAttributes().permissions());
         }
     }
 

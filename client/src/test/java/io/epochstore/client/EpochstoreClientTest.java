@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +103,17 @@ class EpochstoreClientTest {
 
         assertThat(directory.toFile().list()).containsExactly("output");
         assertThat(output).hasContent("old");
+    }
+
+    @Test
+    void downloadKeepsThePermissionsOfTheFileThatItReplaces() throws IOException {
+        var permissions = PosixFilePermissions.fromString("rwx------");
+        Path output = Files.setPosixFilePermissions(Files.writeString(directory.resolve("output"), "old"), permissions);
+
+        client.get(client.put(new byte[] {1}).digest(), output);
+
+        assertThat(output).hasBinaryContent(new byte[] {1});
+        assertThat(Files.getPosixFilePermissions(output)).isEqualTo(permissions);
     }
 
     @Test
