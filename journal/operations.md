@@ -27,6 +27,8 @@ and the README's cluster commands in a fresh clone, worked as documented.
   a snapshot, whose configuration did not name it; its election timer expired, and Ratis closes a server in that state.
   After a restart it could not vote, so stopping one more member cost the majority. Now the gap is 32 entries, and the
   timer starts only when the member's own log names it. No test reproduces the race.
+- **`status` said `OK` while a ledger member was unreachable.** `GET /v1/cluster` now asks the members, as `ledger members`
+  does, and reports `LEDGER_MEMBER_DOWN`. Ratis's own record of its followers needs no call, but only the leader has it.
 - **Progress stayed at 0%** in the dashboard and in `status`: the total was recorded only when an operation was read by ID.
 - The dry run of `add` said "0 partitions", its progress said 30,674 of 16,384, and that of `declare-loss` did not
   mention a loss. A member that had not caught up reported "2 partitions". `node list` lacked the host.
@@ -35,7 +37,6 @@ and the README's cluster commands in a fresh clone, worked as documented.
 
 ### Not fixed
 
-- `status` says `OK` while one ledger member is unreachable.
 - Live copies are counted by partition. With a whole rack full, blobs were saved with 2 copies while `status` showed 3
   (and `NODE_FULL`).
 - While added nodes relieve a full cluster, the operation shows `NO_SPACE` and advises adding nodes.

@@ -4,6 +4,7 @@ import io.epochstore.ledger.raft.MemberAddress;
 import io.epochstore.ledger.raft.MemberStatus;
 import io.epochstore.ledger.raft.Voter;
 import io.epochstore.ledger.raft.VoterSet;
+import io.epochstore.ledger.view.HealthCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,9 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
             String role,
             @Nullable Long appliedIndex) {}
 
+    private static final String STARTING = "starting";
+    private static final String UNREACHABLE = "unreachable";
+
     /** Asks every member for its status. */
     static LedgerView collectView(AdminContext context) {
         MemberStatus own = context.member().getStatus();
@@ -46,7 +50,7 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
                     address.toString(),
                     address.formatAdminUrl(context.usesTls()),
                     voter.raftId(),
-                    status.map(LedgerView::describeRole).orElse("unreachable"),
+                    status.map(LedgerView::describeRole).orElse(UNREACHABLE),
                     status.map(MemberStatus::appliedIndex).orElse(null)));
         }
         VoterSet voterSet = own.voterSet();
@@ -58,9 +62,28 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
                 members);
     }
 
+    /** Returns {@code LEDGER_MEMBER_DOWN} if a member does not count toward the majority. */
+    List<HealthCheck> listHealthChecks() {
+        List<String> downNames = members.stream()
+                .filter(member ->
+                        member.role().equals(UNREACHABLE) || member.role().equals(STARTING))
+                .map(Member::name)
+                .distinct()
+                .toList();
+        if (downNames.isEmpty()) {
+            return List.of();
+        }
+        return List.of(new HealthCheck(
+                "LEDGER_MEMBER_DOWN",
+                HealthCheck.Severity.WARNING,
+                "%d ledger member(s) are unreachable or have not caught up".formatted(downNames.size()),
+                "Stop no other member: writes need a majority. Start or replace them; see `epochstore ledger members`.",
+                downNames));
+    }
+
     private static String describeRole(MemberStatus status) {
         if (!status.isCaughtUp()) {
-            return "starting";
+            return STARTING;
         }
         return status.isLeader() ? "leader" : "follower";
     }

@@ -16,6 +16,8 @@ import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.MemberStatus;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.ledger.view.OperationView;
 import java.io.IOException;
 import java.time.Duration;
@@ -67,7 +69,9 @@ final class Queries {
     }
 
     ObjectNode describeCluster(HttpExchange exchange) throws IOException {
-        ObjectNode document = AdminJson.toDocument(context.askCoordinator(LedgerAdmin::describeCluster));
+        List<HealthCheck> memberChecks = LedgerView.collectView(context).listHealthChecks();
+        ClusterView cluster = context.askCoordinator(LedgerAdmin::describeCluster);
+        ObjectNode document = AdminJson.toDocument(cluster.withAddedChecks(memberChecks));
         MemberStatus status = context.member().getStatus();
         document.putObject("ledger")
                 .put("leader", status.leaderName())

@@ -19,7 +19,6 @@ import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.ledger.view.OperationView;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +56,7 @@ final class HealthChecks {
             }
         }
         return checks.stream()
-                .sorted(Comparator.comparing(HealthCheck::severity).reversed())
+                .sorted(HealthCheck.MOST_SEVERE_FIRST)
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import io.epochstore.core.map.NodeState;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,4 +39,28 @@ public record ClusterView(
 
     /** The partitions that have {@code liveCopies} live full copies, and their contents. */
     public record Redundancy(int liveCopies, int partitionCount, long blobCount, long byteCount) {}
+
+    /** Returns a copy that also has {@code addedChecks}, with the most severe check first. */
+    public ClusterView withAddedChecks(List<HealthCheck> addedChecks) {
+        List<HealthCheck> allChecks = Stream.concat(checks.stream(), addedChecks.stream())
+                .sorted(HealthCheck.MOST_SEVERE_FIRST)
+                .toList();
+        return new ClusterView(
+                clusterId,
+                epoch,
+                allChecks.isEmpty() ? health : allChecks.getFirst().severity(),
+                allChecks,
+                partitionCount,
+                unsettledPartitions,
+                minLiveCopies,
+                redundancy,
+                nodesByState,
+                nodesByHealth,
+                blobCount,
+                usedBytes,
+                freeBytes,
+                bytesMoved,
+                traffic,
+                operations);
+    }
 }

@@ -3,6 +3,7 @@ package io.epochstore.ledger.coordinator;
 import static io.epochstore.ledger.coordinator.CoordinatorFixture.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
@@ -28,6 +29,15 @@ import org.junit.jupiter.api.Test;
 
 class CoordinatorTest {
     private final CoordinatorFixture fixture = new CoordinatorFixture(12, 4);
+
+    @Test
+    void raisesTheHealthToTheSeverityOfAnAddedCheck() {
+        ClusterView cluster = fixture.describeCluster();
+        HealthCheck warning = new HealthCheck("LEDGER_MEMBER_DOWN", HealthCheck.Severity.WARNING, "", "", List.of());
+
+        assertThat(cluster.withAddedChecks(List.of()).health()).isEqualTo(HealthCheck.Severity.OK);
+        assertThat(cluster.withAddedChecks(List.of(warning)).health()).isEqualTo(HealthCheck.Severity.WARNING);
+    }
 
     @Test
     void drivesEveryOperationToItsEnd() {

@@ -81,6 +81,29 @@ class MembershipTest {
     }
 
     @Test
+    void reportsAStoppedMemberAsAHealthCheckUntilItReturns() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.stopMembers(3);
+            for (int member : new int[] {1, 2}) {
+                waitUntil(() -> assertThat(
+                                ledger.awaitFresh(member, "/v1/cluster").get("checks"))
+                        .filteredOn(check -> check.get("code").asString().equals("LEDGER_MEMBER_DOWN"))
+                        .singleElement()
+                        .satisfies(check -> {
+                            assertThat(check.get("severity").asString()).isEqualTo("WARNING");
+                            assertThat(check.get("nodes"))
+                                    .map(JsonNode::asString)
+                                    .containsExactly("ledger-3");
+                        }));
+            }
+
+            ledger.startMembers(3);
+            waitUntil(() -> assertThat(ledger.awaitFresh(1, "/v1/cluster").findValuesAsString("code"))
+                    .containsExactly("NO_PLACEMENT"));
+        }
+    }
+
+    @Test
     void replacesADeadMemberAndRefusesAnAbsentOne() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.stopMembers(3);
