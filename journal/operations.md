@@ -38,7 +38,8 @@ and the README's cluster commands in a fresh clone, worked as documented.
 ### Not fixed
 
 - Live copies are counted by partition. With a whole rack full, blobs were saved with 2 copies while `status` showed 3
-  (and `NODE_FULL`).
+  (and `NODE_FULL`). That check now counts the affected partitions. The live copies are unchanged: they are the number that
+  the safety checks use, and the ledger does not know which blobs a full node lacks.
 - While added nodes relieve a full cluster, the operation shows `NO_SPACE` and advises adding nodes.
 
 ## What `node patch` stops

@@ -3,6 +3,7 @@ package io.epochstore.ledger.status;
 import static io.epochstore.ledger.view.HealthCheck.Severity.CRITICAL;
 import static io.epochstore.ledger.view.HealthCheck.Severity.WARNING;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -55,9 +56,7 @@ final class HealthChecks {
                 checks.add(new HealthCheck("OPERATION_BLOCKED", WARNING, message, blocker.message(), blocker.nodes()));
             }
         }
-        return checks.stream()
-                .sorted(HealthCheck.MOST_SEVERE_FIRST)
-                .toList();
+        return checks.stream().sorted(HealthCheck.MOST_SEVERE_FIRST).toList();
     }
 
     private void checkLedger(MemberFacts member) {
@@ -159,13 +158,7 @@ final class HealthChecks {
                             observation.getNode(node.id()).lastHeartbeat();
                     return heartbeat != null && !heartbeat.isDiskHealthy();
                 });
-        checkNodes(
-                "NODE_FULL",
-                CRITICAL,
-                "are full",
-                "Add nodes. A partition with 2 full members refuses writes.",
-                node -> MassFailure.isInService(node)
-                        && observation.getNode(node.id()).isFull());
+        checkFullNodes();
         checkNodes("NODE_NEARLY_FULL", WARNING, "have less than 10% of their space left", "Add nodes.", node -> {
             NodeStatistics statistics = observation.getNode(node.id()).getStatistics();
             return statistics.freeBytes() > 0
@@ -177,6 +170,35 @@ final class HealthChecks {
                 "have copies that failed their checksum",
                 "They are replaced from peers. Retire a node on which the count keeps rising.",
                 node -> observation.getNode(node.id()).getStatistics().damagedBlobCount() > 0);
+    }
+
+    /** A full node counts as a live copy of its partitions, but lacks the blobs that were saved since it filled. */
+    private void checkFullNodes() {
+        Predicate<NodeInfo> isFull = node ->
+                MassFailure.isInService(node) && observation.getNode(node.id()).isFull();
+        if (map.nodes().stream().noneMatch(isFull)) {
+            return;
+        }
+        int degradedCount = 0;
+        int unwritableCount = 0;
+        for (Assignment assignment : map.assignments()) {
+            long fullCount = assignment.current().listNodeIds().stream()
+                    .map(map::getNode)
+                    .filter(isFull)
+                    .count();
+            if (fullCount == 1) {
+                degradedCount++;
+            } else if (fullCount > 1) {
+                unwritableCount++;
+            }
+        }
+        checkNodes(
+                "NODE_FULL",
+                CRITICAL,
+                "are full: %d partitions save new blobs with only 2 copies, and %d refuse writes"
+                        .formatted(degradedCount, unwritableCount),
+                "Add nodes, and stop none: the counts of live copies include full nodes, which lack the new blobs.",
+                isFull);
     }
 
     private void checkNodes(

@@ -3,7 +3,6 @@ package io.epochstore.ledger.coordinator;
 import static io.epochstore.ledger.coordinator.CoordinatorFixture.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
@@ -19,6 +18,7 @@ import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.OperationType;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.ledger.view.OperationView;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +29,22 @@ import org.junit.jupiter.api.Test;
 
 class CoordinatorTest {
     private final CoordinatorFixture fixture = new CoordinatorFixture(12, 4);
+
+    @Test
+    void countsThePartitionsThatFullRacksDegrade() {
+        CoordinatorFixture threeRacks = new CoordinatorFixture(3, 3);
+        threeRacks.nodes.get("node-1").freeBytes = 0;
+        threeRacks.runSeconds(2);
+        assertThat(threeRacks.describeCluster().checks())
+                .extracting(HealthCheck::message)
+                .contains("1 node(s) are full: 128 partitions save new blobs with only 2 copies, and 0 refuse writes");
+
+        threeRacks.nodes.get("node-2").freeBytes = 0;
+        threeRacks.runSeconds(2);
+        assertThat(threeRacks.describeCluster().checks())
+                .extracting(HealthCheck::message)
+                .contains("2 node(s) are full: 0 partitions save new blobs with only 2 copies, and 128 refuse writes");
+    }
 
     @Test
     void raisesTheHealthToTheSeverityOfAnAddedCheck() {
