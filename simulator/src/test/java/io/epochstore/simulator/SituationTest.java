@@ -124,6 +124,20 @@ class SituationTest {
     }
 
     @Test
+    void deadNodeCanBeRetiredOnceTheOtherCrashedReplicaHasRestarted() {
+        List<StorageMachine> crashed = List.of(victim, others.getFirst());
+        crashed.forEach(machine -> machine.stop(StorageMachine.StopKind.KILL));
+        runFor(Duration.ofSeconds(20));
+        assertThat(submitOperation(OperationType.RETIRE).state()).isEqualTo(OperationState.REFUSED);
+
+        crashed.getLast().start();
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(submitOperation(OperationType.RETIRE).state()).isEqualTo(OperationState.RUNNING);
+        waitForState(NodeState.RETIRED);
+    }
+
+    @Test
     void maintenanceSurvivesRestartOfWholeLedgerAndMovesNoData() {
         submitOperation(OperationType.MAINTENANCE);
         waitForState(NodeState.MAINTENANCE);

@@ -43,8 +43,16 @@ public sealed interface LedgerRequest extends Request {
             List<Digest> unavailableDigests)
             implements LedgerRequest {}
 
-    /** The sender claims {@code epoch} as its synced epoch of {@code partition} (P7). */
-    record SyncReport(int partition, long epoch) {}
+    /**
+     * The sender claims {@code epoch} as its synced epoch of {@code partition} (P7).
+     *
+     * @param hasCover false if it claims only that, at {@code epoch}, it has pulled all that a full holder had
+     */
+    record SyncReport(int partition, long epoch, boolean hasCover) {
+        public SyncReport(int partition, long epoch) {
+            this(partition, epoch, true);
+        }
+    }
 
     /** P9. Any member answers at once with {@link Response.ProbeAck}, with no consensus and no disk access. */
     @Tag(32)

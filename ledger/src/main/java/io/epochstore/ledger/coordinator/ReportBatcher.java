@@ -5,11 +5,13 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.ReportFilter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 
 /** Commits sync reports (P7) at most twice a second, since every epoch costs each writing client a retry. */
 final class ReportBatcher {
@@ -19,8 +21,12 @@ final class ReportBatcher {
     /** Bounds the log entry and the map delta. Nodes repeat the reports that a batch leaves out. */
     private static final int MAX_BATCH_REPORTS = 65_536;
 
-    /** The highest reported epoch of each partition. */
-    private record Pending(long incarnation, NavigableMap<Integer, Long> epochsByPartition) {}
+    private static final BinaryOperator<LedgerRequest.SyncReport> STRONGER_REPORT =
+            BinaryOperator.maxBy(Comparator.comparing(LedgerRequest.SyncReport::hasCover)
+                    .thenComparingLong(LedgerRequest.SyncReport::epoch));
+
+    /** The strongest report of each partition. */
+    private record Pending(long incarnation, NavigableMap<Integer, LedgerRequest.SyncReport> reportsByPartition) {}
 
     private final EventLoop loop;
     private final LocalLedger ledger;
@@ -43,7 +49,7 @@ final class ReportBatcher {
             pendingByNodeId.put(heartbeat.nodeId(), pending);
         }
         for (LedgerRequest.SyncReport report : heartbeat.reports()) {
-            pending.epochsByPartition().merge(report.partition(), report.epoch(), Math::max);
+            pending.reportsByPartition().merge(report.partition(), report, STRONGER_REPORT);
         }
         trigger.requestRun();
     }
@@ -55,8 +61,7 @@ final class ReportBatcher {
             Map.Entry<Integer, Pending> entry = pendingByNodeId.pollFirstEntry();
             int nodeId = entry.getKey();
             long incarnation = entry.getValue().incarnation();
-            List<LedgerRequest.SyncReport> reports = entry.getValue().epochsByPartition().entrySet().stream()
-                    .map(report -> new LedgerRequest.SyncReport(report.getKey(), report.getValue()))
+            List<LedgerRequest.SyncReport> reports = entry.getValue().reportsByPartition().values().stream()
                     .filter(report -> ReportFilter.isAcceptable(ledger.getMap(), nodeId, incarnation, report))
                     .toList();
             if (!reports.isEmpty()) {

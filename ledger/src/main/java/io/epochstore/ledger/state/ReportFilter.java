@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReportRule;
@@ -17,6 +18,13 @@ public final class ReportFilter {
                 && report.epoch() <= map.epoch()
                 && report.partition() >= 0
                 && report.partition() < map.assignments().size()
-                && ReportRule.isReportRelevant(map, map.getAssignment(report.partition()), nodeId, report.epoch());
+                && isRelevant(map, nodeId, report);
+    }
+
+    private static boolean isRelevant(ClusterMap map, int nodeId, LedgerRequest.SyncReport report) {
+        Assignment assignment = map.getAssignment(report.partition());
+        return report.hasCover()
+                ? ReportRule.isReportRelevant(map, assignment, nodeId, report.epoch())
+                : ReportRule.isUncoveredReportRelevant(map, assignment, nodeId, report.epoch());
     }
 }

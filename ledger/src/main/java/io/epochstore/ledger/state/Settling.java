@@ -4,6 +4,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.ReportRule;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.LedgerRequest;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ final class Settling {
         Assignment assignment = draft.getAssignment(report.partition());
         List<SyncedEpoch> entries = new ArrayList<>(assignment.syncedEpochs());
         entries.removeIf(entry -> entry.nodeId() == nodeId);
-        entries.add(new SyncedEpoch(nodeId, Math.max(report.epoch(), assignment.getSyncedEpoch(nodeId))));
+        long claimedEpoch = report.hasCover() ? report.epoch() : ReportRule.UNCOVERED_SYNCED_EPOCH;
+        entries.add(new SyncedEpoch(nodeId, Math.max(claimedEpoch, assignment.getSyncedEpoch(nodeId))));
         draft.putAssignment(report.partition(), Assignments.withSyncedEpochs(assignment, entries));
     }
 

@@ -68,8 +68,8 @@ public final class LogPuller {
 
     public List<SyncReport> listReports() {
         return partitions.values().stream()
-                .filter(sync -> sync.getReportEpoch() != 0)
-                .map(sync -> new SyncReport(sync.partition, sync.getReportEpoch()))
+                .map(PartitionSync::findReport)
+                .filter(Objects::nonNull)
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReportRule;
+import io.epochstore.core.message.LedgerRequest.SyncReport;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -71,6 +72,9 @@ final class PartitionSync {
     /** The epoch of the report that the map does not reflect yet, or 0. */
     private long reportEpoch;
 
+    /** Whether the round has pulled a full holder, and that counts without a cover. */
+    private boolean hasUncoveredReport;
+
     PartitionSync(int partition, int selfId, Assignment assignment) {
         this.partition = partition;
         this.selfId = selfId;
@@ -100,6 +104,7 @@ final class PartitionSync {
             reportEpoch = 0;
         }
         pulledSourceIds.clear();
+        hasUncoveredReport = false;
         boolean needsRound =
                 !isDeferred() && reportEpoch == 0 && ReportRule.isReportRelevant(map, assignment, selfId, map.epoch());
         roundEpoch = needsRound ? map.epoch() : 0;
@@ -125,6 +130,7 @@ final class PartitionSync {
         sources.clear();
         roundEpoch = 0;
         reportEpoch = 0;
+        hasUncoveredReport = false;
     }
 
     /**
@@ -139,6 +145,8 @@ final class PartitionSync {
         }
         pulledSourceIds.add(sourceId);
         if (!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)) {
+            hasUncoveredReport |= assignment.isFullHolder(sourceId)
+                    && ReportRule.isUncoveredReportRelevant(map, assignment, selfId, roundEpoch);
             return false;
         }
         reportEpoch = roundEpoch;
@@ -180,7 +188,12 @@ final class PartitionSync {
         return liveCopies;
     }
 
-    long getReportEpoch() {
-        return reportEpoch;
+    /** Returns the report that the map does not reflect yet, or null. */
+    @Nullable
+    SyncReport findReport() {
+        if (reportEpoch != 0) {
+            return new SyncReport(partition, reportEpoch);
+        }
+        return hasUncoveredReport ? new SyncReport(partition, roundEpoch, false) : null;
     }
 }
