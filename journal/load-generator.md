@@ -24,5 +24,12 @@ upper bounds. One run of each option, and two of the first.
 | ZGC, 2 GB pre-touched, soft limit 2 GB | all | 0.33 ms / 4.6 ms | 4.6 |
 
 The first guess was that a large heap helps, since it collects less often. It was the worst option: with no collection
-for 14 s, every allocation touched new memory, and over half of the CPU time was in the kernel. The last row is the default.
+for 14 s, every allocation touched new memory, and over half of the CPU time was in the kernel. The last row became the default.
 The same run showed that overloaded instances contended for the lock of the shared problem log, so each now has its own.
+
+## Against a real cluster
+
+ZGC failed there. At 450,000 ops/s the instances fell behind in the warm-up, the backlog made ZGC take 4 cores, and the
+run never recovered. The parallel collector stops all instances for 3 to 6 ms about once a second, but has no load barriers
+and can use the servers' ahead-of-time cache. With it, and with slower repair in the same step, the generator held 450,000
+ops/s on 8.5 cores. It is the default now, and ticks are 1 ms (batching.md).

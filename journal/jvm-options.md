@@ -1,0 +1,33 @@
+# JVM options of the servers
+
+## Problem
+
+The latency limit allows 50 ms of slow answers in a 5 s window. In `churn.json`, 18 JVMs share 16 cores, and all meet the
+first drain in the same millisecond. A profile of that moment in steps of 100 ms showed up to 8 cores of compiler threads,
+and twice the usual Java time on the event loops. Adopting a map took 3 to 7 ms of CPU on each node, and so did the first
+log pages.
+
+## Options
+
+Method: the first 27 s of `churn.json` at 270,000 ops/s on an otherwise idle 32-vCPU guest, with 8 client instances and paced
+polls (batching.md). One run each. The host took up to 11% of the CPU time in some runs, which hid smaller differences.
+
+| Options | Worst GET / PUT p99 | Node CPU |
+|---|---|---|
+| No uncommon traps, no cache | 25 / 63 ms | 279 s |
+| No uncommon traps, ahead-of-time cache (7% stolen time) | 57 / 80 ms | 313 s |
+| Default traps, ahead-of-time cache (chosen) | 20 / 44 ms | 252 s |
+
+- **Uncommon traps.** `-XX:PerMethodTrapLimit=0` was meant to stop the first event from deoptimizing the hot paths. The
+  spike stayed, and with it the profile showed `Unsafe.allocateInstance` as a native call. Dropped.
+- **Ahead-of-time cache.** With it, a cluster was ready in 6 to 9 s instead of 11 to 12. Its effect on the tail was not
+  separated from the noise: the drain's spike was 178 ms with it and 166 ms without, on different machines. Training takes
+  20 s and starts a cluster, so a server never does it by itself.
+- **Collector.** G1 paused a node for 9 to 19 ms on the busy machine. The serial collector with a 64 MiB young generation
+  takes 1.5 to 2.5 ms there, has no concurrent threads, and has cheaper barriers. With pre-touching, huge pages and slower repair, the
+  mean pause on the quiet machine went from 3.8 to 2.3 ms. ZGC and the parallel collector were not tried on servers.
+- **Compiler threads.** There are two, at nice 10, with less inlining. Low priority, smaller waves (repair-pacing.md),
+  paced polls and 8 instances together took the drain's spike from 118 to 36 ms on the busy machine. Nice 19 could starve the compiler of a process
+  whose loop is busy interpreting. Less inlining was not timed alone.
+
+A local cluster with a given heap size drops the pre-touching, so that many idle nodes fit on one machine.

@@ -1,0 +1,72 @@
+package io.epochstore.node.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.membership.LocalView;
+import io.epochstore.testkit.Scheduler;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RepairThrottleTest {
+    private static final int BUDGET_MEBIBYTES = 500;
+    private static final int TRANSFER_BYTES = 64 << 10;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final EventLoop loop = scheduler.createLoop();
+    private final RepairThrottle throttle = new RepairThrottle(loop, new LocalView(loop));
+
+    @Test
+    void usesTheBudgetWithoutClients() {
+        assertThat(measureRate(2, () -> {}, false)).isBetween(0.98 * BUDGET_MEBIBYTES, 1.02 * BUDGET_MEBIBYTES);
+    }
+
+    @Test
+    void startsSlowlyAndReachesTheBudgetWhileClientsAreFast() {
+        measureRate(1, this::recordFastRequest, false);
+        assertThat(measureRate(1, this::recordFastRequest, false)).isLessThan(20);
+        assertThat(measureRate(8, this::recordFastRequest, false)).isGreaterThan(0.9 * BUDGET_MEBIBYTES);
+    }
+
+    @Test
+    void yieldsToSlowClientsAndYetSpeedsUpWhileTheBacklogLasts() {
+        assertThat(measureRate(3, this::recordSlowRequest, false)).isBetween(3.0, 15.0);
+        assertThat(measureRate(60, this::recordSlowRequest, false)).isBetween(90.0, 100.0);
+    }
+
+    @Test
+    void yieldsToALateEventLoop() {
+        Runnable lateLoop = () -> {
+            recordFastRequest();
+            throttle.recordLoopDelay(Duration.ofMillis(5).toNanos());
+        };
+        assertThat(measureRate(10, lateLoop, false)).isLessThan(30);
+    }
+
+    @Test
+    void neverDelaysASecondCopyForClients() {
+        assertThat(measureRate(2, this::recordSlowRequest, true)).isGreaterThan(0.98 * BUDGET_MEBIBYTES);
+    }
+
+    private void recordFastRequest() {
+        throttle.recordClientLatency(0);
+    }
+
+    private void recordSlowRequest() {
+        throttle.recordClientLatency(Duration.ofSeconds(1).toNanos());
+    }
+
+    /** Fetches as fast as permitted for {@code seconds}, and returns the MiB of the last second. */
+    private double measureRate(int seconds, Runnable client, boolean isUrgent) {
+        throttle.setBudget((long) BUDGET_MEBIBYTES << 20);
+        long byteCount = 0;
+        for (int remainingMillis = seconds * 1000; remainingMillis > 0; remainingMillis--) {
+            scheduler.runFor(Duration.ofMillis(1));
+            client.run();
+            while (throttle.tryAcquire(TRANSFER_BYTES, isUrgent) == 0) {
+                byteCount += remainingMillis <= 1000 ? TRANSFER_BYTES : 0;
+            }
+        }
+        return (double) byteCount / (1 << 20);
+    }
+}
