@@ -36,6 +36,7 @@ target, or every restart of a full node would start a migration. Tests: `FullDis
 `PlannerTest.addedNodesRelieveAFullNodeWhosePartitionsCannotSettle`.
 
 **A removed leader answered 500** in the 2 s between the closing of its log and its exit. It now reports its applied entry.
+Test: `MemberLifeCycleTest.reportsItsAppliedEntryAfterItsLogHasClosed`.
 
 ## A false not-found after `ledger recover`
 

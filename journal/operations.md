@@ -26,7 +26,9 @@ and the README's cluster commands in a fresh clone, worked as documented.
 - **A joining ledger member closed itself.** Ratis promotes a member that is up to 1,000 entries behind. This one had only
   a snapshot, whose configuration did not name it; its election timer expired, and Ratis closes a server in that state.
   After a restart it could not vote, so stopping one more member cost the majority. Now the gap is 32 entries, and the
-  timer starts only when the member's own log names it. No test reproduces the race.
+  timer starts only when the member's own log names it. `MemberLifeCycleTest` sends the leader's calls in that order, and
+  fails without the fix. In the source of Ratis 3.3.1, an append without `initializing` is the only call of a leader that
+  starts the timer. It cannot be stopped again, so a member whose configuration entry is then truncated still closes itself.
 - **`status` said `OK` while a ledger member was unreachable.** `GET /v1/cluster` now asks the members, as `ledger members`
   does, and reports `LEDGER_MEMBER_DOWN`. Ratis's own record of its followers needs no call, but only the leader has it.
 - **Progress stayed at 0%** in the dashboard and in `status`: the total was recorded only when an operation was read by ID.
