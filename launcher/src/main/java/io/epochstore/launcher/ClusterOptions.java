@@ -2,6 +2,7 @@ package io.epochstore.launcher;
 
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.settings.Unit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class ClusterOptions {
 
     /** Far above the group IDs that systems assign. A process's port is added to it. */
     private static final int FIRST_GROUP_ID = 2_000_000_000;
+
+    /** Catches a size without a unit, which counts bytes. */
+    private static final long MIN_HEAP_BYTES = 16 << 20;
 
     int nodeCount = 6;
     int rackCount = 3;
@@ -71,9 +75,9 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** Sets the maximum heap of each process, such as {@code 256m}. */
+    /** Sets the maximum heap of each process, such as {@code 256MiB} or, as in {@code -Xmx}, {@code 256m}. */
     public ClusterOptions setHeapSize(@Nullable String size) {
-        heapSize = size;
+        heapSize = size == null ? null : (parseHeapBytes(size) >> 10) + "k";
         return this;
     }
 
@@ -117,6 +121,22 @@ public final class ClusterOptions {
                 nodeCapacityBytes,
                 nodesPerProcess,
                 isPartitionable ? FIRST_GROUP_ID : null);
+    }
+
+    private static long parseHeapBytes(String size) {
+        String message = "heap size is '%s', expected at least %s, such as 384MiB or 384m"
+                .formatted(size, Unit.BYTES.formatValue(MIN_HEAP_BYTES));
+        long bytes;
+        try {
+            // The JVM's one-letter suffixes are binary units.
+            bytes = Unit.BYTES.parseValue(size.strip().replaceFirst("(?i)[kmgt]$", "$0iB"));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(message, e);
+        }
+        if (bytes < MIN_HEAP_BYTES) {
+            throw new IllegalArgumentException(message);
+        }
+        return bytes;
     }
 
     private static int checkRange(String name, int value, int min, int max) {
