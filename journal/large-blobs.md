@@ -50,6 +50,23 @@ the reads of a drain. Small blobs stay buffered, because they are often read rig
 - A one-chunk read is no longer copied into a second array, the three uploads share the chunks that they read, and one hash task
   takes up to three chunks. Their own gains were not measured.
 
+## Against the `baseline` tag
+
+Alternating runs of `bench micro get put stream --size 1MiB --concurrency 32 --preload 300 --warmup 5 --duration 3 --max-write 1GiB`
+at a load average of about 90, so only the ratios count. The stream is 1 GiB.
+
+| | `baseline` | `2d58f4c` |
+|---|---|---|
+| GET/s | 2,007; 1,845; 1,829 | 2,558; 2,561; 2,383 |
+| PUT/s | 378; 385; 381 | 326; 318; 318 |
+| Server CPU per PUT (ms) | 22.8; 20.4; 22.7 | 21.6; 20.5; 21.8 |
+| Upload (MB/s) | 159; 157; 142 | 276; 221; 276 |
+| Download (MB/s) | 355; 403; 385 | 513; 355; 468 |
+
+PUT/s is 16% worse here, and its CPU gain does not show. The warm-up ended after 1,000 PUTs, so compilation dominates the CPU. The likely
+cause of the lower rate is that a direct write waits for the device after each 2 MiB, where the page cache overlapped the copy with
+the transfer, and this disk was busy with other work. Two buffers in flight would restore the overlap; that is not built.
+
 ## What remains in a GET
 
 Of the servers' samples, 50% were in the kernel (two copies, and wake-ups at 9%), 27% in compiled code (two copies and the
