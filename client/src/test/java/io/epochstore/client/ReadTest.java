@@ -179,6 +179,23 @@ class ReadTest {
     }
 
     @Test
+    void readsThatTimeOutOnEveryReplicaAreNotRepeated() {
+        cluster.storeBlob(content, 1, 2, 3);
+        Duration latency = Duration.ofMillis(700);
+        cluster.network.setConditions(NetworkConditions.RELIABLE.withLatency(latency, latency));
+        int readCount = 1000;
+        for (int index = 0; index < readCount; index++) {
+            cluster.client.get(digest, _ -> {});
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+        }
+        cluster.waitUntilIdle();
+        int replicaRequestCount = cluster.replicas.subList(0, 3).stream()
+                .mapToInt(replica -> (int) replica.countRequests(ReadInline.class))
+                .sum();
+        assertThat(replicaRequestCount).isLessThan(4 * readCount);
+    }
+
+    @Test
     void usesSuspectedNodesOnlyAsALastResort() {
         cluster.storeBlob(content, 1, 2, 3);
         cluster.suspectedNodeIds.addAll(List.of(1, 2));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ final class ReadOperation extends LookupOperation {
     private @Nullable ReplicaAnswers answers;
     private int askedSeedCount;
 
+    /** A request that has timed out is probably still in its node's queue. */
+    private boolean hasTimedOut;
+
     /** Creates a read whose {@code callback} gets the result and, if the blob was found, the node that served it. */
     ReadOperation(
             OperationContext context,
@@ -68,7 +72,14 @@ final class ReadOperation extends LookupOperation {
 
     /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
     private boolean isQueued() {
-        return answers != null && answers.isQueuedWithoutAlternative();
+        return answers != null
+                && (answers.isQueuedWithoutAlternative()
+                        || (hasTimedOut && answers.countAnswers(Answer.ABSENT) == 0 && isEveryNodeAvoided()));
+    }
+
+    private boolean isEveryNodeAvoided() {
+        Route route = context.router.findRoute(query.digest());
+        return route != null && IntStream.range(0, route.getPeerCount()).allMatch(route::isAvoided);
     }
 
     private void askNodes() {
@@ -120,7 +131,10 @@ final class ReadOperation extends LookupOperation {
         }
         askNodes();
         if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
-            askSeeds();
+            boolean isHedge = answers != null && answers.countAnswers(Answer.PENDING) > 0;
+            if (!isHedge || context.router.getHedgePolicy().tryAcquireHedge()) {
+                askSeeds();
+            }
         }
     }
 
@@ -196,6 +210,7 @@ final class ReadOperation extends LookupOperation {
             if (isFinished() || acceptContent(peer, response)) {
                 return;
             }
+            hasTimedOut |= response instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT;
             boolean isAbsent = response instanceof Absent(long epoch) && checkEpoch(epoch, current.route);
             current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
             advance();
