@@ -31,7 +31,7 @@ public final class HistoryArchive {
     private final Path directory;
     private final NavigableSet<Long> chunkNumbers = new ConcurrentSkipListSet<>();
 
-    HistoryArchive(Path directory) throws IOException {
+    public HistoryArchive(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
         try (Stream<Path> files = Files.list(directory)) {
             files.map(file -> FILE_NAME.matcher(file.getFileName().toString()))
@@ -60,7 +60,7 @@ public final class HistoryArchive {
     }
 
     /** Returns up to {@code limit} entries after {@code afterEpoch}, from the archive and then from {@code window}. */
-    List<HistoryEntry> listEntries(List<HistoryEntry> window, long afterEpoch, int limit) throws IOException {
+    public List<HistoryEntry> listEntries(List<HistoryEntry> window, long afterEpoch, int limit) throws IOException {
         long windowStart = window.isEmpty() ? 1 : window.getFirst().epoch();
         List<HistoryEntry> entries = new ArrayList<>();
         for (long number : chunkNumbers.tailSet(getChunkNumber(afterEpoch + 1))) {

@@ -1,0 +1,157 @@
+package io.epochstore.acceptance.format;
+
+import static io.epochstore.acceptance.format.DiskFormatArchive.MEMBER_NAME;
+import static io.epochstore.acceptance.format.DiskFormatArchive.NODE_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.raft.HistoryArchive;
+import io.epochstore.ledger.raft.MemberClient;
+import io.epochstore.ledger.raft.MemberDirectory;
+import io.epochstore.ledger.raft.OfflineLog;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.node.NodeConfig;
+import io.epochstore.node.StorageNode;
+import io.epochstore.node.Suspicion;
+import io.epochstore.store.BlobStore;
+import io.epochstore.store.LocalStore;
+import io.epochstore.store.ReadResult;
+import io.epochstore.store.StoreOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens data directories that an earlier commit wrote. A failure means that a format has changed: give it a new version
+ * and a migration, and keep this archive.
+ */
+class DiskFormatTest {
+    /** Drops every request, since the addresses in the archive belong to no process. */
+    private static final Transport NO_NETWORK = (_, _, _, _, _) -> {};
+
+    private final CompletableFuture<Object> uncaughtException = new CompletableFuture<>();
+    private final NettyEventLoop loop = new NettyEventLoop("format-test", uncaughtException::completeExceptionally);
+
+    @TempDir
+    Path directory;
+
+    private long snapshotEpoch;
+    private LedgerState state;
+
+    @BeforeEach
+    void loadLedger() throws IOException {
+        DiskFormatArchive.extractArchive(directory);
+        try (var member = MemberDirectory.open(directory.resolve(MEMBER_NAME));
+                var log = new OfflineLog(member, member.findIdentity(), new MemberClient(loop, NO_NETWORK))) {
+            snapshotEpoch = log.replayLog(0).getEpoch();
+            state = log.replayLog(Long.MAX_VALUE);
+        }
+    }
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void readsEveryHistoryEntryFromTheHistoryFilesSnapshotAndLogTail() throws IOException {
+        assertThat(state.recentHistory().getFirst().epoch()).isGreaterThan(1);
+        assertThat(snapshotEpoch).isPositive().isLessThan(state.getEpoch());
+
+        var archive = new HistoryArchive(directory.resolve(MEMBER_NAME).resolve("history"));
+        assertThat(archive.listEntries(state.recentHistory(), 0, Integer.MAX_VALUE))
+                .map(entry -> DiskFormatArchive.formatHistoryLine(
+                        entry.epoch(),
+                        Instant.ofEpochMilli(entry.timeMillis()),
+                        entry.type(),
+                        entry.nodes(),
+                        entry.operator(),
+                        entry.reason()))
+                .isEqualTo(Files.readAllLines(directory.resolve(DiskFormatArchive.HISTORY_FILE)));
+    }
+
+    @Test
+    void readsEveryBlobTheCursorsAndTheStoredMap() throws IOException {
+        ClusterMap map = state.map();
+        NodeInfo self = map.findNode(NODE_NAME);
+        Path storeDirectory = directory.resolve(NODE_NAME).resolve("store");
+        assertThat(countFiles(storeDirectory, ".summary"))
+                .isPositive()
+                .isLessThan(countFiles(storeDirectory, ".segment"));
+        assertThat(countFiles(storeDirectory, ".blob")).isPositive();
+        List<Digest> digests = Files.readAllLines(directory.resolve(DiskFormatArchive.DIGESTS_FILE)).stream()
+                .map(Digest::parse)
+                .toList();
+
+        try (var local =
+                LocalStore.open(storeDirectory, loop, StoreOptions.createDefault(map.clusterId(), NODE_NAME))) {
+            BlobStore store = local.getStore();
+            assertThat(store.getStoreId()).isEqualTo(self.storeId());
+            assertThat(digests).isNotEmpty().allMatch(digest -> digest.equals(hashCopy(store, digest)));
+            assertThat(this.<List<LogPosition>>awaitResult(callback -> callback.accept(listCursors(store, map, self))))
+                    .hasSize(2 * map.getPartitionCount())
+                    .doesNotContain(LogPosition.START);
+
+            ClusterMap storedMap = awaitResult(callback -> {
+                var config =
+                        new NodeConfig(map.clusterId(), self.profile(), List.of(new Endpoint("ledger", "none", 1)));
+                var node = new StorageNode(config, loop, NO_NETWORK, store, Suspicion.NONE);
+                node.start();
+                callback.accept(node.findMap());
+            });
+            assertThat(storedMap).isEqualTo(map);
+        }
+    }
+
+    private Digest hashCopy(BlobStore store, Digest digest) {
+        MessageDigest hasher = Digest.createHasher();
+        for (long offset = 0, size = 1; offset < size; offset += Limits.CHUNK_BYTES) {
+            long chunkOffset = offset;
+            ReadResult result =
+                    awaitResult(callback -> store.readBlob(digest, chunkOffset, Limits.CHUNK_BYTES, callback));
+            assertThat(result).as("the read of digest=%s", digest).isInstanceOf(ReadResult.Found.class);
+            hasher.update(((ReadResult.Found) result).bytes());
+            size = ((ReadResult.Found) result).size();
+        }
+        return Digest.fromBytes(hasher.digest());
+    }
+
+    private static List<LogPosition> listCursors(BlobStore store, ClusterMap map, NodeInfo self) {
+        return store.listPartitionUsage().stream()
+                .flatMap(usage -> map.nodes().stream()
+                        .filter(peer -> peer.id() != self.id())
+                        .map(peer -> store.getCursor(usage.partition(), peer.id())))
+                .toList();
+    }
+
+    private static long countFiles(Path storeDirectory, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(storeDirectory)) {
+            return files.filter(file -> file.toString().endsWith(suffix)).count();
+        }
+    }
+
+    /** Runs {@code call} on the loop, and returns what it passes to its callback. */
+    private <T> T awaitResult(Consumer<Consumer<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> call.accept(result::complete));
+        CompletableFuture.anyOf(result, uncaughtException).join();
+        return result.join();
+    }
+}
