@@ -12,8 +12,9 @@ fix.
 | 3 | A starting node never registered. Seed 30, `LIVENESS`, as soon as the simulator replaced ledger members. | It learned the ledger's membership once, and then only through heartbeats, which an unregistered node does not send. A new member became the leader meanwhile. | See 4. | `SituationTest.startingNodeRegistersWithLeaderThatJoinedAfterItsStart` |
 | 4 | A node with a committed registration never got its map. Seed 11,172, `LIVENESS`. | It kept polling the leader that had registered it, which had fallen behind and still answered. | The first fix of 3 refreshed the membership after each failed registration, and missed that both bugs have one cause: an unregistered node had no periodic contact with the ledger. It now probes every second. | `SituationTest.startingNodeGetsItsMapWhenTheLeaderThatRegisteredItFallsBehind` |
 | 5 | A former substitute kept its copies until the next epoch, which in a quiet cluster never comes. Seed 11,502, `LIVENESS`. | The release scan ran while the partition's only blobs awaited a slow fsync, and the store lists only durable ones. | The scan waits for pending writes. | `SituationTest.substituteReleasesBlobWhoseFsyncOutlastsItsSet` |
+| 6 | A partition stayed unwritable after all three members of its gate were destroyed and declared lost. Seed 254,920, `LIVENESS`; the only failure of seeds 200,000 to 299,999 at `3327703`. | The gate opened only if one declaration named all three. | It opens when a declaration names one of them and all are `FAILED`. | `ReplicaSetRulesTest.gateOpensWhenItsMembersAreDeclaredLostInSeparateRequests` |
 
-All five are outside what the protocol's model covers: declared digests, three lost members, the ledger's membership and
+All six are outside what the protocol's model covers: declared digests, three lost members, the ledger's membership and
 the store's listing. The model's counterexamples found nothing in the code.
 
 ## Limits that it showed
@@ -27,6 +28,8 @@ the store's listing. The model's counterexamples found nothing in the code.
   not fixed, and the check now excuses readers whose map precedes such a gate. Nothing can fence silent nodes without a
   clock. Two remedies are untried: a node that knows it is cut off could stop answering "absent", which leaves only the
   moment after a pause; or every "not found" could read the ledger's epoch, which closes the gap at the cost of a round trip.
+  Both would make every miss fail while the ledger has no majority, although all three replicas answer. The limit stays, as
+  a precondition of `declare_loss`.
 
 ## False alarms
 

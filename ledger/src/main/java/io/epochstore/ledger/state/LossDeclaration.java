@@ -82,16 +82,16 @@ final class LossDeclaration {
     }
 
     /**
-     * No member of a gate whose nodes are all gone can open it, and none can mislead a reader. A member that is up has
-     * lost only its data: it still answers readers, and opens the gate itself.
+     * No member of a gate whose nodes are all gone can open it, and none can mislead a reader. The others may have
+     * failed earlier: a reader needs all three, so one that is really gone suffices. A member that is up has lost only
+     * its data: it still answers readers, and opens the gate itself.
      */
     private static void openGateIfGone(Draft draft, int partition, Set<Integer> nodeIds) {
         PartitionRecord record = draft.getPartitionRecord(partition);
         ReplicaSet gate = record.gate();
         if (gate != null
-                && gate.listNodeIds().stream()
-                        .allMatch(
-                                id -> nodeIds.contains(id) && draft.getNode(id).health() != NodeHealth.UP)) {
+                && gate.listNodeIds().stream().anyMatch(nodeIds::contains)
+                && gate.listNodeIds().stream().allMatch(id -> draft.getNode(id).health() == NodeHealth.FAILED)) {
             draft.putPartitionRecord(partition, record.withGate(null));
         }
     }

@@ -147,4 +147,20 @@ class ReplicaSetRulesTest {
         fixture.applyCommand(
                 new Command.ApplyReports(0, List.of(new Command.NodeReports(nodeId, incarnation, reports))));
     }
+
+    @Test
+    void gateOpensWhenItsMembersAreDeclaredLostInSeparateRequests() {
+        LedgerFixture fixture = LedgerFixture.createCluster(6, 3);
+        List<String> members =
+                List.of(fixture.getMemberName(0, 0), fixture.getMemberName(0, 1), fixture.getMemberName(0, 2));
+        fixture.setHealth(NodeHealth.DOWN, members.get(0));
+        fixture.applyPlan();
+        fixture.setHealth(NodeHealth.DOWN, members.get(1), members.get(2));
+
+        fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(0), members.get(1));
+        assertThat(fixture.getState().partitionRecords().getFirst().gate()).isNotNull();
+
+        fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(2));
+        assertThat(fixture.getState().partitionRecords().getFirst().gate()).isNull();
+    }
 }
