@@ -3,7 +3,7 @@
 The simulator and the module tests share their authors' assumptions, and SIGKILL does not test fsync. So a second check was
 written from the manual alone, without reading the implementation. [Its page](../docs/black-box-check.md) has the method.
 
-## Runs
+## First runs
 
 No run of the unmodified product broke a promise. The product was still changing: the runs used four builds, the last at 9118a29.
 
@@ -15,6 +15,42 @@ No run of the unmodified product broke a promise. The product was still changing
 The power losses hit one node 10 times, one member 9 times, all nodes 4 times, all members 3 times, and everything 4 times (nodes
 and members within 1 s). Two more hit nodes that had been retired, and are not counted. A fault on separate machines was taken to
 last until 8 s after the restart or the heal, so availability is not checked in those seconds.
+
+## Final runs
+
+These used new fault schedules and a review of the checks, again without reading the implementation. No run broke a promise, and
+none was repeated.
+
+| Build | Where | Faults | Saved blobs read back | Added load: blobs read back; failed operations |
+|---|---|---|---|---|
+| 9c73c66 | One machine, 3 runs | 168 | 56,281 | |
+| 9732134 | One machine, 3 runs | 149 | 53,779 | |
+| 9c73c66 | Separate machines | 16 power losses | 32,057 | 605,366; 125,797 of 3,375,000 |
+| 9c73c66 | Separate machines | 7 power losses, 6 partitions | 22,909 | 612,996; 123,111 of 3,450,000 |
+| 9732134 | Separate machines | 4 power losses, 1 partition | 9,707 | 218,697; 13,911 of 1,050,000 |
+
+- The 317 faults on one machine were 135 kills (9 of the whole cluster), 115 pauses (4 beyond `repair_delay`, 23 only to copy a
+  directory), 20 empty directories, 23 old directories, 11 stops of a node that was safe to stop, and 13 restarts. No disk was filled.
+- The power losses hit one node 10 times, one member 6 times, all nodes 4 times, all members twice, and everything at once 5 times.
+  One came 6 s after the restart from the previous one, and two came during a partition. The clocks were always an hour apart.
+- Six partitions had a minority side with a recorder; in one of them that side's only node had been retired. The seventh was one-way.
+  `minority-reads` checked 3,587 reads, but `minority-refuses` only 51 requests.
+- The added load was `bench generate` without events, at 15,000 operations a second. The generator does not know of the injected
+  faults, so its own verdict is a failure. Its failed operations all began in a second with several faulty processes or in the
+  recovery from that, and none during a single power loss. It had no wrong answer, lost blob or missing third copy. Its latency limits
+  were not met: operations waited up to 5 s.
+
+Both corrections [below](#where-the-check-was-wrong) are justified, and both are a little looser than the manual allows. The final
+records were therefore also checked with stricter rules, by scripts that are not part of `bin/blackbox`:
+
+| Check | Looser in that | Stricter rule | Result |
+|---|---|---|---|
+| `accepted-in-history` | It trusts the answer's epoch, and takes any `cancel` to satisfy an `add` or `resume`, although a cancelled one has work left | The epoch is at least any reported before the request, and the `cancel` was of a removal | Holds for all 17 requests without an entry |
+| Availability of a retired node | The exemption starts at the request, although the node serves until `retire_done` | It starts at the last fresh answer before that epoch | No failure |
+
+These promises have no black-box check: that a short pause moves no data, the repair budgets, that `safe_to_stop` is withdrawn,
+`declare-loss`, damaged records, and those that the check's page excludes. `two-copies` samples blobs and counts a silent node as a
+holder, so it does not prove that 2 copies were live.
 
 ## Choices
 
