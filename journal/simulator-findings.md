@@ -30,6 +30,10 @@ the store's listing. The model's counterexamples found nothing in the code.
   moment after a pause; or every "not found" could read the ledger's epoch, which closes the gap at the cost of a round trip.
   Both would make every miss fail while the ledger has no majority, although all three replicas answer. The limit stays, as
   a precondition of `declare_loss`.
+- Seed 312,725, the only failure of seeds 300,000 to 399,999 at `9ae3ca0`, was the same limit in an existence check: three
+  running nodes that had been declared lost answered "absent", and the batch ended after the client had a new map. The
+  exemption looked at the client's epoch at the end. It now looks at the start, and applies only if all three members are
+  really running then, which the first version did not require.
 
 ## False alarms
 

@@ -20,6 +20,7 @@ import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class LedgerChecker implements ClusterListener {
     private final Map<Integer, ReplicaSet> replacedSets = new HashMap<>();
 
     /** For each partition, the end of the last gate that only a declared loss opened. */
-    private final Map<Integer, Long> bypassedGateEpochs = new HashMap<>();
+    private final Map<Integer, List<ReplicaSet>> bypassedGates = new HashMap<>();
 
     private final Map<OperationRequest, Long> requestNanos = new HashMap<>();
     private final Set<OperationRequest> acceptedRequests = new HashSet<>();
@@ -57,11 +58,15 @@ public final class LedgerChecker implements ClusterListener {
     }
 
     /**
-     * Whether a map of {@code epoch} precedes a gate that was opened by declaring all of its members lost. If they are
-     * in fact running, they can convince a reader that this map is fresh. The failure model excludes that declaration.
+     * Whether a read that starts now with a map of {@code epoch} precedes a gate that a declaration of loss opened although
+     * all of its members are running. They can convince the reader that its map is fresh. The failure model excludes that
+     * declaration.
      */
-    public boolean precedesBypassedGate(Digest digest, long epoch) {
-        return epoch < bypassedGateEpochs.getOrDefault(cluster.getMap().getPartition(digest), 0L);
+    public boolean precedesFalselyOpenedGate(Digest digest, long epoch) {
+        return bypassedGates.getOrDefault(cluster.getMap().getPartition(digest), List.of()).stream()
+                .anyMatch(gate -> epoch < gate.endEpoch()
+                        && gate.listNodeIds().stream()
+                                .allMatch(id -> cluster.getMachine(id).isRunning()));
     }
 
     @Override
@@ -149,7 +154,7 @@ public final class LedgerChecker implements ClusterListener {
             return true;
         }
         cluster.environment.countPath("ledger.gate_bypassed");
-        bypassedGateEpochs.put(partition, gate.endEpoch());
+        bypassedGates.computeIfAbsent(partition, _ -> new ArrayList<>()).add(gate);
         return members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
     }
 

@@ -78,7 +78,7 @@ public final class Client {
 
     public void getBlob(Digest digest, Consumer<GetResult> callback) {
         startOperation("get", digest, () -> {
-            SavedBlob saved = savedBlobs.findSaved(digest);
+            SavedBlob saved = findExpectedBlob(digest);
             client.get(digest, result -> {
                 finishOperation("get", digest, result);
                 if (result instanceof GetResult.Found found) {
@@ -96,7 +96,7 @@ public final class Client {
     public void findMissing(List<Digest> digests) {
         startOperation("check", digests.getFirst(), () -> {
             Map<Digest, SavedBlob> savedAtStart = new HashMap<>();
-            digests.forEach(digest -> savedAtStart.computeIfAbsent(digest, savedBlobs::findSaved));
+            digests.forEach(digest -> savedAtStart.computeIfAbsent(digest, this::findExpectedBlob));
             client.findMissing(digests, result -> {
                 finishOperation("check", digests.getFirst(), result);
                 if (result instanceof ExistenceResult.Checked checked) {
@@ -116,11 +116,14 @@ public final class Client {
         }
     }
 
+    /** Returns the saved blob that a lookup which starts now must find, or null. */
+    private @Nullable SavedBlob findExpectedBlob(Digest digest) {
+        return ledgerChecker.precedesFalselyOpenedGate(digest, client.getEpoch()) ? null : savedBlobs.findSaved(digest);
+    }
+
     private void checkNotFound(@Nullable SavedBlob savedAtStart) {
         Invariant.NO_FALSE_NOT_FOUND.require(
-                savedAtStart == null
-                        || savedBlobs.mayBeNotFound(savedAtStart)
-                        || ledgerChecker.precedesBypassedGate(savedAtStart.getDigest(), client.getEpoch()),
+                savedAtStart == null || savedBlobs.mayBeNotFound(savedAtStart),
                 () -> "%s at epoch=%d did not find %s".formatted(endpoint.name(), client.getEpoch(), savedAtStart));
     }
 
