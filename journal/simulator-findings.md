@@ -33,7 +33,7 @@ the store's listing. The model's counterexamples found nothing in the code.
 - Seed 312,725, the only failure of seeds 300,000 to 399,999 at `9ae3ca0`, was the same limit in an existence check: three
   running nodes that had been declared lost answered "absent", and the batch ended after the client had a new map. The
   exemption looked at the client's epoch at the end. It now looks at the start, and applies only if all three members are
-  really running then, which the first version did not require.
+  really running on an older map then and the blob was saved after the gate. The first version required none of that.
 
 ## False alarms
 

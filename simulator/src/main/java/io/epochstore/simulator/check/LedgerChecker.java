@@ -1,6 +1,5 @@
 package io.epochstore.simulator.check;
 
-import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
@@ -59,14 +58,16 @@ public final class LedgerChecker implements ClusterListener {
 
     /**
      * Whether a read that starts now with a map of {@code epoch} precedes a gate that a declaration of loss opened although
-     * all of its members are running. They can convince the reader that its map is fresh. The failure model excludes that
-     * declaration.
+     * all of its members are running on an older map, and {@code blob} was saved after it. They can convince the reader that
+     * its map is fresh. The failure model excludes that declaration.
      */
-    public boolean precedesFalselyOpenedGate(Digest digest, long epoch) {
-        return bypassedGates.getOrDefault(cluster.getMap().getPartition(digest), List.of()).stream()
-                .anyMatch(gate -> epoch < gate.endEpoch()
-                        && gate.listNodeIds().stream()
-                                .allMatch(id -> cluster.getMachine(id).isRunning()));
+    public boolean precedesFalselyOpenedGate(SavedBlob blob, long epoch) {
+        return bypassedGates.getOrDefault(cluster.getMap().getPartition(blob.getDigest()), List.of()).stream()
+                .filter(gate -> epoch < gate.endEpoch() && gate.endEpoch() <= blob.epoch)
+                .anyMatch(gate -> gate.listNodeIds().stream()
+                        .map(cluster::getMachine)
+                        .allMatch(machine -> machine.isRunning()
+                                && adoptedEpochs.getOrDefault(machine.getName(), 0L) < gate.endEpoch()));
     }
 
     @Override

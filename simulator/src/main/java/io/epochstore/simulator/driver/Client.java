@@ -118,7 +118,8 @@ public final class Client {
 
     /** Returns the saved blob that a lookup which starts now must find, or null. */
     private @Nullable SavedBlob findExpectedBlob(Digest digest) {
-        return ledgerChecker.precedesFalselyOpenedGate(digest, client.getEpoch()) ? null : savedBlobs.findSaved(digest);
+        SavedBlob saved = savedBlobs.findSaved(digest);
+        return saved != null && ledgerChecker.precedesFalselyOpenedGate(saved, client.getEpoch()) ? null : saved;
     }
 
     private void checkNotFound(@Nullable SavedBlob savedAtStart) {
