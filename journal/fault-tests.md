@@ -55,3 +55,9 @@ were writing and deleting tens of GB on the same disk (load average 85). A dupli
 no fsync, took 0.16 s, so a stall of the disk is the likely cause; it was not observed directly. The first suspect was
 `LargeBlobTest`, which ran at the same time. Running the two together reproduced nothing, and an independent process saw no
 fsync above 0.4 s. The test was not changed.
+
+## A change before the first epoch
+
+`LedgerSecurityTest` failed once: its change arrived between the first election and the commit of epoch 1, and got a final
+`INVALID_STATE`. The leader now answers as if there were no leader yet, which callers retry. The test was not changed, and
+hits this window only by chance.

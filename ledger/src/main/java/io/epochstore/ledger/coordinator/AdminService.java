@@ -118,6 +118,9 @@ final class AdminService implements LedgerAdmin {
         readFreshState(result -> {
             if (result instanceof AdminResult.Failure<LedgerState>(RejectionCode code, String message)) {
                 callback.accept(new AdminResult.Failure<>(code, message));
+            } else if (ledger.getState().getEpoch() == 0) {
+                // The first leader has not committed epoch 1 yet, so the caller must retry.
+                callback.accept(createNotLeader());
             } else {
                 next.run();
             }
