@@ -61,7 +61,7 @@ public final class ProtocolClient {
         return context.getOperationCount();
     }
 
-    /** Returns the numbers of hedged reads, of reads that moved on from a silent or failed node, and of repeated replica writes. */
+    /** Returns the numbers of hedged reads, read failovers, reads that shared an answer, and repeated replica writes. */
     public Map<String, Long> getCounters() {
         return context.getCounters();
     }

@@ -14,6 +14,8 @@ import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Request.Ping;
 import io.epochstore.testkit.NetworkConditions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +43,67 @@ class ReadTest {
 
         assertThat(cluster.countRequests(Request.class)).isEqualTo(300);
         assertThat(cluster.replicas.subList(0, 3)).allMatch(replica -> replica.requests.size() > 70);
+    }
+
+    @Test
+    void concurrentReadsOfAHotBlobShareOneRequestButNoArray() {
+        cluster.storeBlob(content, 1, 2, 3);
+        assertFound(cluster.get(digest), content);
+        List<GetResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 100; index++) {
+            cluster.client.get(digest, result -> {
+                assertFound(result, content);
+                Arrays.fill(((GetResult.Found) result).content(), (byte) 0);
+                results.add(result);
+            });
+        }
+        cluster.waitUntilIdle();
+
+        assertThat(results).hasSize(100);
+        assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(2);
+    }
+
+    @Test
+    void aReadDoesNotShareAnAbsenceThatPrecedesIt() {
+        assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
+        List<GetResult> earlierResults = new ArrayList<>();
+        cluster.client.get(digest, earlierResults::add);
+        // All three replicas have answered "absent", and an answer is still on its way.
+        cluster.scheduler.runUntil(() -> cluster.countRequests(ReadInline.class) == 6, Duration.ofSeconds(1));
+        assertThat(earlierResults).isEmpty();
+
+        cluster.storeBlob(content, 1, 2, 3);
+
+        assertFound(cluster.get(digest), content);
+        cluster.waitUntilIdle();
+        assertThat(earlierResults).containsExactly(NOT_FOUND);
+    }
+
+    @Test
+    void aFollowerAsksTheNodesItselfAfterTheLeaderIsToldAbsent() {
+        assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
+        cluster.client.get(digest, _ -> {});
+        cluster.scheduler.runUntil(() -> cluster.countRequests(ReadInline.class) == 4, Duration.ofSeconds(1));
+
+        cluster.storeBlob(content, 1, 2, 3);
+
+        assertFound(cluster.get(digest), content);
+        assertThat(cluster.client.getCounters()).containsEntry("shared_reads", 0L);
+    }
+
+    @Test
+    void aFollowerKeepsItsOwnDeadlineAfterTheLeaderFails() {
+        cluster.storeBlob(content, 1, 2, 3);
+        assertFound(cluster.get(digest), content);
+        cluster.failRequests(ReadInline.class, ErrorCode.UNAVAILABLE, 1, 2, 3);
+        cluster.client.get(digest, result -> {
+            assertFailed(result, ErrorCode.UNAVAILABLE);
+            cluster.replicas.forEach(replica -> replica.override = _ -> null);
+        });
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertFound(cluster.get(digest), content);
     }
 
     @Test

@@ -24,12 +24,14 @@ public final class OperationContext {
     final EventLoop loop;
     final Router router;
     final RecentReads recentReads = new RecentReads();
+    final SharedReads sharedReads = new SharedReads();
     final long timeoutNanos;
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
 
     long hedgedReadCount;
+    long sharedReadCount;
     long readFailoverCount;
     long writeRetryCount;
 
@@ -55,13 +57,15 @@ public final class OperationContext {
         return operationCount;
     }
 
-    /** Returns the numbers of extra requests so far, by cause. */
+    /** Returns the numbers of extra and of saved requests so far, by cause. */
     public Map<String, Long> getCounters() {
         return new TreeMap<>(Map.of(
                 "hedged_reads",
                 hedgedReadCount,
                 "read_failovers",
                 readFailoverCount,
+                "shared_reads",
+                sharedReadCount,
                 "write_retries",
                 writeRetryCount));
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
  *
  * <p>It asks the most likely holder first, and one more node after each failure or tick. After the first "absent" it asks
- * all healthy nodes of all sets at once. Avoided nodes and then the seeds come last.
+ * all healthy nodes of all sets at once. Avoided nodes and then the seeds come last. Concurrent reads of a hot blob are
+ * {@link SharedReads}.
  */
 final class ReadOperation extends LookupOperation {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -46,6 +47,8 @@ final class ReadOperation extends LookupOperation {
     private final BiConsumer<GetResult, @Nullable Peer> callback;
     private @Nullable ReplicaAnswers answers;
     private int askedSeedCount;
+    private boolean isLeader;
+    private boolean isFollower;
 
     /** A request that has timed out is probably still in its node's queue. */
     private boolean hasTimedOut;
@@ -61,11 +64,13 @@ final class ReadOperation extends LookupOperation {
         isHot = query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest());
         this.preferredHolder = preferredHolder;
         this.callback = callback;
+        isFollower = isHot && context.sharedReads.joinRead(query.digest(), this);
+        isLeader = isHot && !isFollower;
     }
 
     @Override
     void advance() {
-        if (!isQueued()) {
+        if (!isFollower && !isQueued()) {
             askNodes();
         }
     }
@@ -122,7 +127,7 @@ final class ReadOperation extends LookupOperation {
 
     @Override
     void handleTick() {
-        if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
+        if (isFollower || (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge())) {
             return;
         }
         permitFreshEpochRetry();
@@ -211,6 +216,9 @@ final class ReadOperation extends LookupOperation {
                 return;
             }
             hasTimedOut |= response instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT;
+            if (response instanceof Absent) {
+                releaseFollowers(null, null);
+            }
             boolean isAbsent = response instanceof Absent(long epoch) && checkEpoch(epoch, current.route);
             current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
             advance();
@@ -256,6 +264,28 @@ final class ReadOperation extends LookupOperation {
 
     private void finish(GetResult result, @Nullable Peer holder) {
         markFinished();
+        releaseFollowers(result instanceof GetResult.Found found ? found : null, holder);
         callback.accept(result, holder);
+    }
+
+    /** Gives each follower its own copy of {@code found}. If that is null, each asks the nodes itself. */
+    private void releaseFollowers(GetResult.@Nullable Found found, @Nullable Peer holder) {
+        if (!isLeader) {
+            return;
+        }
+        isLeader = false;
+        for (ReadOperation follower : context.sharedReads.endSharing(query.digest())) {
+            if (follower.isFinished()) {
+                continue;
+            }
+            follower.isFollower = false;
+            if (found == null) {
+                follower.advance();
+            } else {
+                context.sharedReadCount++;
+                follower.finish(
+                        new GetResult.Found(found.size(), found.content().clone()), holder);
+            }
+        }
     }
 }
