@@ -15,6 +15,7 @@ public final class BlobCatalog {
     public static final int PRELOAD_WRITER = 0;
 
     private static final int SEQUENCE_BITS = 40;
+    private static final int MARKER_BYTES = 32;
 
     private final long sizeKey;
     private final long contentKey;
@@ -39,6 +40,11 @@ public final class BlobCatalog {
 
     public BlobContent getContent(long blobId) {
         return new BlobContent(BlobContent.computeHash(contentKey, blobId), computeSize(blobId));
+    }
+
+    /** Returns the blob that announces a generator's complete preload. No blob ID is negative, so no write has it. */
+    public BlobContent getMarkerContent(int generatorIndex) {
+        return new BlobContent(BlobContent.computeHash(contentKey, -1L - generatorIndex), MARKER_BYTES);
     }
 
     /** Estimates the mean size from a sample. */

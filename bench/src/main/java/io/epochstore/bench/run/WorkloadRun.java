@@ -15,6 +15,7 @@ import io.epochstore.bench.load.ClosedLoop;
 import io.epochstore.bench.load.LoadContext;
 import io.epochstore.bench.load.LoadRecorder;
 import io.epochstore.bench.load.OpenLoop;
+import io.epochstore.bench.load.PreloadBarrier;
 import io.epochstore.bench.load.SecondStatistics;
 import io.epochstore.bench.report.GeneratorResult;
 import io.epochstore.bench.workload.Workload;
@@ -65,6 +66,10 @@ public final class WorkloadRun {
         LoadContext context = LoadContext.create(workload, startMillis, generator.getInstances(), generator.getShare());
         BlobSet blobs = new BlobSet(context);
         blobs.writePreload();
+        if (generator.getShare().count() > 1) {
+            log.accept("waiting for the other generators' preload");
+            new PreloadBarrier(context).waitForGenerators(createClock(), -RunClock.toNanos(workload.warmupSeconds()));
+        }
         long initialBytesMoved = generator.getAdmin().getStatus().bytesMoved();
         Map<String, Long> initialCounters = ClientInstance.sumCounters(generator.getInstances());
 

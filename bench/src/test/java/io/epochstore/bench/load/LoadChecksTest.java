@@ -1,6 +1,7 @@
 package io.epochstore.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.bench.Fixtures;
 import io.epochstore.bench.RunClock;
@@ -79,6 +80,22 @@ class LoadChecksTest {
 
         assertThat(runLoad()).allMatch(recorder -> recorder.getFailedCount() > 0 && recorder.getWrongCount() == 0);
         assertThat(blobs.countBlobs()).isEqualTo(202);
+    }
+
+    @Test
+    void passesThePreloadBarrierOnlyAfterEveryGeneratorHasArrived() throws InterruptedException {
+        RunClock clock = RunClock.createStartingIn(0);
+        List<PreloadBarrier> barriers = IntStream.range(0, 3)
+                .mapToObj(index -> new PreloadBarrier(LoadContext.create(workload, 0, instances, new Share(index, 3))))
+                .toList();
+
+        assertThatThrownBy(() -> barriers.get(0).waitForGenerators(clock, 0)).hasMessageContaining("--index [1, 2] ");
+        assertThatThrownBy(() -> barriers.get(2).waitForGenerators(clock, 0)).hasMessageContaining("--index [1] ");
+        barriers.get(1).waitForGenerators(clock, 0);
+        barriers.get(0).waitForGenerators(clock, 0);
+
+        PreloadBarrier laterRun = new PreloadBarrier(LoadContext.create(workload, 1, instances, new Share(0, 3)));
+        assertThatThrownBy(() -> laterRun.waitForGenerators(clock, 0)).hasMessageContaining("--index [1, 2] ");
     }
 
     @Test
