@@ -91,6 +91,11 @@ final class ClientConnection extends FramedConnection {
         return !isActive;
     }
 
+    /** Returns a time before which {@link #checkTimeouts} has no effect on an active connection. */
+    long getNextTimeoutNanos() {
+        return isSilent ? firstTimeoutNanos : pendingRequests.getEarliestDeadlineNanos();
+    }
+
     /** Queues a request and returns null, or returns why it cannot be sent. */
     @Nullable
     Failure sendRequest(Request request, long nowNanos, long timeoutNanos, Consumer<Response> handler) {

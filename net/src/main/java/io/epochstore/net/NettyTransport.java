@@ -4,6 +4,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.Transport;
 import io.epochstore.net.security.ClientCredentials;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A refused handshake fails the connection's requests with {@code WRONG_TARGET} or {@code UNAUTHORIZED}.
  */
 public final class NettyTransport implements Transport {
-    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    private static final int SWEEPS_PER_FULL_SWEEP = 25;
+    private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long FULL_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NettyEventLoop loop;
     private final @Nullable ClientCredentials credentials;
@@ -35,8 +36,9 @@ public final class NettyTransport implements Transport {
     private final List<ClientConnection> activeConnections = new ArrayList<>();
     private final @Nullable InetSocketAddress localAddress;
     private @Nullable UUID clusterId;
-    private boolean isSweepScheduled;
-    private long sweepCount;
+    private EventLoop.@Nullable Timer sweepTimer;
+    private long nextSweepNanos;
+    private long nextFullSweepNanos;
 
     /**
      * Creates a transport.
@@ -58,6 +60,7 @@ public final class NettyTransport implements Transport {
         this.loop = loop;
         this.clusterId = clusterId;
         this.credentials = credentials;
+        nextFullSweepNanos = loop.readNanos();
     }
 
     @Override
@@ -70,8 +73,8 @@ public final class NettyTransport implements Transport {
             connection = new ClientConnection(loop, this, target, connection);
             connections.put(target, connection);
             connection.connect(clusterId, credentials);
-            scheduleSweep();
         }
+        scheduleSweep(nowNanos, nowNanos + timeoutNanos);
         if (connection.activate()) {
             activeConnections.add(connection);
         }
@@ -94,21 +97,31 @@ public final class NettyTransport implements Transport {
         return localAddress;
     }
 
-    private void scheduleSweep() {
-        if (!isSweepScheduled) {
-            isSweepScheduled = true;
-            loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepConnections);
+    /** Has the next sweep happen at {@code dueNanos} or earlier, within the limits of the interval. */
+    private void scheduleSweep(long nowNanos, long dueNanos) {
+        long delayNanos = Math.clamp(dueNanos - nowNanos, MIN_SWEEP_INTERVAL_NANOS, FULL_SWEEP_INTERVAL_NANOS);
+        if (sweepTimer != null) {
+            if (nextSweepNanos - nowNanos <= delayNanos) {
+                return;
+            }
+            sweepTimer.cancel();
         }
+        nextSweepNanos = nowNanos + delayNanos;
+        sweepTimer = loop.schedule(delayNanos, this::sweepConnections);
     }
 
-    /** One periodic pass replaces a timer for each request. Most passes skip the idle connections, which may be many. */
+    /**
+     * One pass at the earliest deadline replaces a timer for each request. Only one pass a second visits the idle
+     * connections, which may be many.
+     */
     private void sweepConnections() {
-        isSweepScheduled = false;
+        sweepTimer = null;
         long nowNanos = loop.readNanos();
-        boolean isFullSweep = ++sweepCount % SWEEPS_PER_FULL_SWEEP == 0;
+        boolean isFullSweep = nowNanos - nextFullSweepNanos >= 0;
         // A copy, because the handlers of expired requests may open connections.
         List<ClientConnection> dueConnections = new ArrayList<>();
         if (isFullSweep) {
+            nextFullSweepNanos = nowNanos + FULL_SWEEP_INTERVAL_NANOS;
             for (Map<Endpoint, ClientConnection> connections : List.of(interactiveConnections, bulkConnections)) {
                 connections.values().removeIf(connection -> connection.isExpired(nowNanos));
                 dueConnections.addAll(connections.values());
@@ -119,7 +132,8 @@ public final class NettyTransport implements Transport {
         dueConnections.forEach(connection -> connection.checkTimeouts(nowNanos));
         activeConnections.removeIf(ClientConnection::deactivateIfIdle);
         if (!interactiveConnections.isEmpty() || !bulkConnections.isEmpty()) {
-            scheduleSweep();
+            scheduleSweep(nowNanos, nextFullSweepNanos);
         }
+        activeConnections.forEach(connection -> scheduleSweep(nowNanos, connection.getNextTimeoutNanos()));
     }
 }

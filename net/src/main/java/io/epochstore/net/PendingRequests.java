@@ -33,6 +33,10 @@ final class PendingRequests {
         return handlers.size() - freeSlotCount;
     }
 
+    long getEarliestDeadlineNanos() {
+        return earliestDeadlineNanos;
+    }
+
     /** Returns the request's ID, which is positive. The count must be below {@link #MAX_COUNT}. */
     long addRequest(Consumer<Response> handler, long deadlineNanos) {
         if (getCount() == 0 || deadlineNanos - earliestDeadlineNanos < 0) {

@@ -9,6 +9,7 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.Suspicion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -82,6 +83,11 @@ public final class Gossip implements Suspicion {
     @Override
     public List<Integer> listSuspectedNodeIds() {
         return peers.listWitnessedIds();
+    }
+
+    /** Returns a live view of the IDs for which {@link #isSuspected} holds. Any thread may read it. */
+    public Set<Integer> getSuspectedNodeIds() {
+        return peers.getSuspectedIds();
     }
 
     private void runPeriod() {

@@ -67,6 +67,10 @@ final class PeerTable {
         return peersById.get(nodeId);
     }
 
+    Set<Integer> getSuspectedIds() {
+        return Collections.unmodifiableSet(suspectedIds);
+    }
+
     /** May be called from any thread. */
     boolean isSuspected(int nodeId) {
         return suspectedIds.contains(nodeId);

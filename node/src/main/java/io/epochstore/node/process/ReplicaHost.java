@@ -1,7 +1,6 @@
 package io.epochstore.node.process;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -14,25 +13,22 @@ import io.epochstore.node.StorageNode;
 import io.epochstore.node.gateway.NodeMonitor;
 import io.epochstore.node.gossip.Gossip;
 import io.epochstore.store.BlobStore;
-import java.util.BitSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link StorageNode} and its gossip on the replica's loop, and is the only way in from other threads. It exists
  * before the node does, because the node's profile names the ports that the servers have bound.
  */
 final class ReplicaHost implements RequestHandler, NodeMonitor {
-    private static final long SUSPICION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final EventLoop loop;
     private final BlobStore store;
     private final CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
 
-    /** Replaced, never modified, so that the gateway's loops can read it. */
-    private volatile BitSet suspectedNodeIds = new BitSet();
+    /** The live view of {@link Gossip#getSuspectedNodeIds}, once the node has started. */
+    private volatile Set<Integer> suspectedNodeIds = Set.of();
 
     ReplicaHost(EventLoop loop, BlobStore store) {
         this.loop = loop;
@@ -55,7 +51,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             node.addMapListener(mapListener);
             node.start();
             gossip.start(node::isDiskHealthy);
-            loop.scheduleRepeating(SUSPICION_INTERVAL_NANOS, () -> publishSuspicion(node.findMap(), gossip));
+            suspectedNodeIds = gossip.getSuspectedNodeIds();
             startedNode.complete(node);
         });
     }
@@ -78,7 +74,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     @Override
     public boolean isSuspected(int nodeId) {
-        return suspectedNodeIds.get(nodeId);
+        return !suspectedNodeIds.isEmpty() && suspectedNodeIds.contains(nodeId);
     }
 
     @Override
@@ -87,21 +83,8 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
         startedNode.thenAccept(node -> loop.execute(() -> callback.accept(new Snapshot(
                 node.getReportedEpoch(),
                 node.isDiskHealthy(),
-                suspectedNodeIds.cardinality(),
+                suspectedNodeIds.size(),
                 store.getStatus().reclaimableBytes(),
                 node.getStatistics()))));
-    }
-
-    private void publishSuspicion(@Nullable ClusterMap map, Gossip gossip) {
-        if (map == null) {
-            return;
-        }
-        BitSet nodeIds = new BitSet();
-        for (NodeInfo node : map.nodes()) {
-            if (gossip.isSuspected(node.id())) {
-                nodeIds.set(node.id());
-            }
-        }
-        suspectedNodeIds = nodeIds;
     }
 }
