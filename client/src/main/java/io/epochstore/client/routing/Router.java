@@ -27,7 +27,7 @@ public final class Router {
     private final Map<Integer, Peer> peersById = new HashMap<>();
     private final Runnable mapListener;
 
-    /** Indexed by partition, and filled on demand. */
+    /** Indexed by partition. Allocated and filled on demand, so an idle client does no work for each epoch. */
     private @Nullable Route[] routes = new Route[0];
 
     private int nextSeedIndex;
@@ -82,6 +82,9 @@ public final class Router {
         if (map == null || !map.hasPlacement()) {
             return null;
         }
+        if (routes.length == 0) {
+            routes = new Route[map.getPartitionCount()];
+        }
         int partition = map.getPartition(digest);
         Route route = routes[partition];
         if (route == null) {
@@ -128,7 +131,7 @@ public final class Router {
 
     void handleMapChange() {
         ClusterMap map = Objects.requireNonNull(history.findMap());
-        routes = new Route[map.getPartitionCount()];
+        routes = new Route[0];
         peersById.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
         mapListener.run();
     }

@@ -1,8 +1,10 @@
 package io.epochstore.core.map;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.CompressedCodec;
 import io.epochstore.core.settings.Settings;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,7 +26,9 @@ public record MapDelta(
         List<Change> changes,
         @Nullable Settings settings,
         @Nullable List<Digest> lostDigests) {
-    public static final Codec<MapDelta> CODEC = Codecs.derive(MapDelta.class);
+    /** Compressed, because the ledger sends each delta to every node. */
+    public static final Codec<MapDelta> CODEC =
+            new CompressedCodec<>(Codecs.derive(MapDelta.class), Limits.MAX_RESPONSE_FRAME_BYTES);
 
     /** The new assignment of a partition. The first placement lists every partition. */
     public record Change(int partition, Assignment assignment) {}

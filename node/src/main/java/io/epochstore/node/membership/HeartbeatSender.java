@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatSender {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MIN_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SPREAD_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CHANGED_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long UNCHANGED_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -35,7 +36,7 @@ public final class HeartbeatSender {
     private final Source source;
 
     private EventLoop.@Nullable Timer timer;
-    private boolean isEarlySendScheduled;
+    private boolean isEarlySendRequested;
     private long lastSendNanos;
     private long lastUsageNanos;
     private long lastUsageBlobCount = -1;
@@ -55,12 +56,20 @@ public final class HeartbeatSender {
         this.lastUsageNanos = lastSendNanos - UNCHANGED_USAGE_INTERVAL_NANOS;
     }
 
-    /** Sends a heartbeat as soon as the minimum spacing permits, and periodic ones after it. */
+    /**
+     * Sends a heartbeat before the periodic one, and periodic ones after it. An epoch gives every node news at once, so
+     * the delay grows with the cluster. Otherwise the heartbeats would compete with the delivery of that epoch.
+     */
     public void sendSoon() {
-        if (!isEarlySendScheduled) {
-            isEarlySendScheduled = true;
-            scheduleSend(Math.max(
-                    0, lastSendNanos + MIN_SPACING_NANOS - context.loop().readNanos()));
+        if (!isEarlySendRequested) {
+            isEarlySendRequested = true;
+            long nowNanos = context.loop().readNanos();
+            long spreadNanos =
+                    SPREAD_NANOS_PER_NODE * context.view().getMap().nodes().size();
+            long delayNanos = Math.max(
+                    spreadNanos + context.loop().getRandom().nextLong(spreadNanos + 1),
+                    lastSendNanos + MIN_SPACING_NANOS - nowNanos);
+            scheduleSend(Math.min(delayNanos, Math.max(0, lastSendNanos + INTERVAL_NANOS - nowNanos)));
         }
     }
 
@@ -72,7 +81,7 @@ public final class HeartbeatSender {
     }
 
     private void sendHeartbeats() {
-        isEarlySendScheduled = false;
+        isEarlySendRequested = false;
         lastSendNanos = context.loop().readNanos();
         scheduleSend(INTERVAL_NANOS);
         if (!context.view().isRegistered() || context.view().getSelf().state() == NodeState.RETIRED) {
@@ -86,7 +95,7 @@ public final class HeartbeatSender {
                             Lane.INTERACTIVE,
                             heartbeat,
                             TIMEOUT_NANOS,
-                            response -> handleResponse(member, response));
+                            response -> handleResponse(member, heartbeat.epoch(), response));
         }
     }
 
@@ -102,19 +111,22 @@ public final class HeartbeatSender {
         return context.store().listPartitionUsage();
     }
 
-    private void handleResponse(Endpoint member, Response response) {
+    private void handleResponse(Endpoint member, long sentEpoch, Response response) {
         if (!(response instanceof HeartbeatAck ack)) {
             // Finds out whether the node is cut off, or the members have changed, before a write needs to know.
             majorityCheck.refresh();
+            mapWatcher.avoidMember(member);
             return;
+        }
+        if (ack.epoch() < sentEpoch) {
+            mapWatcher.avoidMember(member);
         }
         mapWatcher.observeEpoch(ack.epoch(), member);
         if (ack.membershipVersion() != directory.getMembership().version()) {
             majorityCheck.refresh();
         }
         if (ack.isLeader() && ack.epoch() >= context.view().getMapEpoch()) {
-            directory.setLeader(member);
-            mapWatcher.followLeader();
+
             source.setRepairBudget(ack.repairBytesPerSecond());
         }
     }

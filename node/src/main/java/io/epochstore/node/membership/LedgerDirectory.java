@@ -4,16 +4,14 @@ import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** What a node knows of the ledger's members and leader. */
+/** What a node knows of the ledger's members. */
 public final class LedgerDirectory {
     static final LedgerMembership UNKNOWN_MEMBERSHIP = new LedgerMembership(0, List.of(), List.of());
 
     private final List<Endpoint> seeds;
     private LedgerMembership membership = UNKNOWN_MEMBERSHIP;
     private List<Endpoint> members;
-    private @Nullable Endpoint leader;
 
     public LedgerDirectory(List<Endpoint> seeds) {
         if (seeds.isEmpty()) {
@@ -46,14 +44,5 @@ public final class LedgerDirectory {
                         .noneMatch(member ->
                                 member.port() == seed.port() && member.host().equals(seed.host())));
         return Stream.concat(members.stream(), otherSeeds).toList();
-    }
-
-    @Nullable
-    Endpoint findLeader() {
-        return leader;
-    }
-
-    void setLeader(@Nullable Endpoint newLeader) {
-        leader = newLeader;
     }
 }

@@ -2,6 +2,7 @@ package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
@@ -11,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the node's map current. A long poll on the ledger's leader delivers each epoch. If the node hears of an epoch
- * that the poll has not delivered, it also asks other ledger members and peers.
+ * Keeps the node's map current.  A long poll on a random ledger member delivers each epoch, so the members share the
+ * cost of sending it. If the node hears of an epoch that the poll has not delivered, it also asks other members and peers.
  */
 public final class MapWatcher {
     private static final int POLL_WAIT_MILLIS = 5000;
@@ -20,7 +21,8 @@ public final class MapWatcher {
     private static final long POLL_TIMEOUT_NANOS =
             TimeUnit.MILLISECONDS.toNanos(POLL_WAIT_MILLIS) + FETCH_TIMEOUT_NANOS;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long FIRST_FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MIN_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long POLL_DELAY_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(100);
     private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MAX_FETCH_ATTEMPTS = 8;
 
@@ -43,7 +45,7 @@ public final class MapWatcher {
 
     public void start() {
         context.view().setLagHandler(epoch -> observeEpoch(epoch, null));
-        sendPoll();
+        sendPoll(pickRandom(directory.listMembersAndSeeds()));
     }
 
     /** Notes that {@code epoch} exists, and that {@code source}, if known, has it. */
@@ -57,26 +59,29 @@ public final class MapWatcher {
         }
         if (!isFetching) {
             isFetching = true;
-            // The poll is already carrying the first snapshot, which is too large to ask for twice without need.
-            context.loop()
-                    .schedule(
-                            context.view().findMap() == null ? FETCH_INTERVAL_NANOS : FIRST_FETCH_DELAY_NANOS,
-                            () -> fetchMap(0));
+            context.loop().schedule(estimatePollDelayNanos(), () -> fetchMap(0));
         }
     }
 
-    /** Moves the poll to the leader, which is the first member to apply an epoch. */
-    void followLeader() {
-        Endpoint leader = directory.findLeader();
-        if (leader != null && !leader.equals(pollTarget) && context.view().findMap() != null) {
-            sendPoll();
+    /** Returns the time in which the poll should deliver an epoch. An earlier fetch would have it sent twice. */
+    private long estimatePollDelayNanos() {
+        ClusterMap map = context.view().findMap();
+        return map == null
+                ? FETCH_INTERVAL_NANOS
+                : Math.max(
+                        MIN_POLL_DELAY_NANOS,
+                        POLL_DELAY_NANOS_PER_NODE * map.nodes().size());
+    }
+
+    /** Moves the poll away from a member that is silent or lacks an epoch that this node has. */
+    void avoidMember(Endpoint member) {
+        if (member.equals(pollTarget)) {
+            sendPoll(pickRandom(directory.listMembers()));
         }
     }
 
-    private void sendPoll() {
+    private void sendPoll(Endpoint target) {
         long generation = ++pollGeneration;
-        Endpoint leader = directory.findLeader();
-        Endpoint target = leader != null ? leader : pickRandom(directory.listMembersAndSeeds());
         pollTarget = target;
         long afterEpoch = context.view().getMapEpoch();
         context.transport()
@@ -84,15 +89,21 @@ public final class MapWatcher {
                         target, Lane.BULK, new GetMap(afterEpoch, POLL_WAIT_MILLIS), POLL_TIMEOUT_NANOS, response -> {
                             if (response instanceof MapUpdate update) {
                                 context.view().adoptUpdate(update);
-                            } else if (target.equals(directory.findLeader())) {
-                                directory.setLeader(null);
                             }
                             context.loop().schedule(context.view().getMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
                                 if (generation == pollGeneration) {
-                                    sendPoll();
+                                    sendPoll(chooseNextTarget(target, afterEpoch, response));
                                 }
                             });
                         });
+    }
+
+    /** Stays with a member while it delivers epochs. The random choice between them keeps the members' loads even. */
+    private Endpoint chooseNextTarget(Endpoint target, long afterEpoch, Response response) {
+        if (response instanceof MapUpdate update) {
+            return update.epoch() > afterEpoch ? target : pickRandom(directory.listMembers());
+        }
+        return pickRandom(directory.listMembersAndSeeds());
     }
 
     private void fetchMap(int attempt) {

@@ -91,7 +91,7 @@ public final class Registrar {
                 }
                 if (response instanceof Registered registered
                         && registered.startId().equals(roundStartId)) {
-                    completeRegistration(member, registered);
+                    completeRegistration(registered);
                     return;
                 }
                 failures.add(
@@ -105,10 +105,9 @@ public final class Registrar {
         }
     }
 
-    private void completeRegistration(Endpoint leader, Registered registered) {
+    private void completeRegistration(Registered registered) {
         LOG.info("registered as nodeId={} with incarnation={}", registered.nodeId(), registered.incarnation());
         startId = null;
-        directory.setLeader(leader);
         context.view().setRegistration(registered.nodeId(), registered.incarnation());
     }
 

@@ -80,12 +80,19 @@ public final class ViewPersister {
                 || (savedView != null
                         && savedView.map.epoch() == map.epoch()
                         && savedView.membership.equals(directory.getMembership()));
-        if (map == null || isSaved || isEncoding || (nowNanos - nextSaveNanos < 0 && !isSaveUrgent(map))) {
+        boolean isDue = nowNanos - nextSaveNanos >= 0;
+        if (map == null || isEncoding || (!isDue && !isSaveUrgent(map))) {
+            return;
+        }
+        long intervalNanos = MIN_INTERVAL_NANOS * (map.assignments().size() / PARTITIONS_PER_INTERVAL);
+        if (isSaved) {
+            // A random phase, or after a quiet period all nodes would encode the next epoch at once.
+            nextSaveNanos = nowNanos + context.loop().getRandom().nextLong(intervalNanos + 1);
             return;
         }
         StoredView view = new StoredView(FORMAT_VERSION, map, directory.getMembership());
         savedView = view;
-        nextSaveNanos = nowNanos + MIN_INTERVAL_NANOS * (map.assignments().size() / PARTITIONS_PER_INTERVAL);
+        nextSaveNanos = nowNanos + intervalNanos;
         isEncoding = true;
         context.loop().offload(() -> CODEC.encode(view), bytes -> {
             isEncoding = false;
