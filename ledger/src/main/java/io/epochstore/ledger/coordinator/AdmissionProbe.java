@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.NodeStatistics;
@@ -17,6 +18,7 @@ import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.OperationType;
 import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.StateMachine;
 import java.util.HashSet;
 import java.util.List;
@@ -25,13 +27,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gathers the evidence for one operator request (P8), by probing nodes after the request has arrived. */
 final class AdmissionProbe {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** After this, a request that the responders so far would admit does not wait for the others. */
-    private static final long EARLY_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+    /** At this interval, a request that the responders so far would admit stops waiting for the others. */
+    private static final long EARLY_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final EventLoop loop;
     private final LocalLedger ledger;
@@ -57,8 +61,7 @@ final class AdmissionProbe {
     }
 
     void probeNodes(Transport transport) {
-        List<NodeInfo> nodes =
-                ledger.getMap().nodes().stream().filter(this::needsProbe).toList();
+        List<NodeInfo> nodes = listProbedNodes();
         pendingCount = nodes.size();
         for (NodeInfo node : nodes) {
             transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, new Request.Ping(), TIMEOUT_NANOS, response -> {
@@ -86,6 +89,25 @@ final class AdmissionProbe {
                 && request.nodeNames().contains(node.name());
     }
 
+    /** Returns the nodes that need a probe. Maintenance needs no targets, and so only the peers of its nodes. */
+    private List<NodeInfo> listProbedNodes() {
+        ClusterMap map = ledger.getMap();
+        Stream<NodeInfo> nodes = map.nodes().stream().filter(this::needsProbe);
+        if (request.type() != OperationType.MAINTENANCE) {
+            return nodes.toList();
+        }
+        Set<String> names = new HashSet<>(request.nodeNames());
+        Set<Integer> nodeIds = map.nodes().stream()
+                .filter(node -> names.contains(node.name()))
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        Set<Integer> peerIds = new HashSet<>();
+        for (int partition : SafetyCheck.listAffectedPartitions(ledger.getState(), nodeIds)) {
+            peerIds.addAll(map.getAssignment(partition).listNamedNodeIds());
+        }
+        return nodes.filter(node -> peerIds.contains(node.id())).toList();
+    }
+
     private void finishIfAdmitted() {
         if (isFinished) {
             return;
@@ -96,6 +118,8 @@ final class AdmissionProbe {
             if (outcome instanceof Outcome.Decided(Operation operation)
                     && operation.state() != OperationState.REFUSED) {
                 finishProbe(createCommand());
+            } else {
+                loop.schedule(EARLY_DECISION_NANOS, this::finishIfAdmitted);
             }
         });
     }

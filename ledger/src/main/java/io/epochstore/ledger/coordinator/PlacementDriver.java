@@ -15,13 +15,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
 /** On the leader, runs the planner off the loop whenever its input changes, and commits moves and completions. */
 final class PlacementDriver {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** What one run of the planner asks for. */
-    private record Decision(List<Command> commands, boolean isWaitingForGate) {}
+    /** What one run of the planner asks for. Each command takes the time at which it is proposed. */
+    private record Decision(List<LongFunction<Command>> commands, boolean isWaitingForGate) {}
 
     private final EventLoop loop;
     private final LocalLedger ledger;
@@ -60,39 +61,40 @@ final class PlacementDriver {
         }
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
-        long timeMillis = loop.readWallClockMillis();
+
         long seed = loop.getRandom().nextLong();
-        loop.offload(() -> decideCommands(state, observation, timeMillis, seed), decision -> {
+        loop.offload(() -> decideCommands(state, observation, seed), decision -> {
             isWaitingForGate = decision.isWaitingForGate();
             submitCommands(decision.commands().iterator(), onFinished);
         });
         return true;
     }
 
-    private void submitCommands(Iterator<Command> commands, Runnable onFinished) {
+    private void submitCommands(Iterator<LongFunction<Command>> commands, Runnable onFinished) {
         if (commands.hasNext()) {
-            ledger.submitCommand(commands.next(), _ -> submitCommands(commands, onFinished));
+            ledger.submitCommand(
+                    commands.next().apply(loop.readWallClockMillis()), _ -> submitCommands(commands, onFinished));
         } else {
             onFinished.run();
         }
     }
 
-    private static Decision decideCommands(
-            LedgerState state, ClusterObservation observation, long timeMillis, long seed) {
+    private static Decision decideCommands(LedgerState state, ClusterObservation observation, long seed) {
         if (!state.map().hasPlacement()) {
             List<Integer> nodeIds = Planner.placePartitions(state, observation, seed);
             if (!nodeIds.isEmpty()) {
-                return new Decision(List.of(new Command.PlacePartitions(timeMillis, nodeIds)), false);
+                return new Decision(List.of(timeMillis -> new Command.PlacePartitions(timeMillis, nodeIds)), false);
             }
         }
         Plan plan = Planner.planMoves(state, observation, seed);
-        List<Command> commands = plan.moves().isEmpty()
-                ? listCompletions(state, observation, timeMillis)
-                : List.of(new Command.ApplyMoves(timeMillis, plan.moves(), observation.collectAdoptedEpochs()));
+        List<LongFunction<Command>> commands = plan.moves().isEmpty()
+                ? listCompletions(state, observation)
+                : List.of(timeMillis ->
+                        new Command.ApplyMoves(timeMillis, plan.moves(), observation.collectAdoptedEpochs()));
         return new Decision(commands, plan.isWaitingForGate());
     }
 
-    private static List<Command> listCompletions(LedgerState state, ClusterObservation observation, long timeMillis) {
+    private static List<LongFunction<Command>> listCompletions(LedgerState state, ClusterObservation observation) {
         List<Operation> operations = state.listActiveOperations();
         if (operations.isEmpty()) {
             return List.of();
@@ -100,7 +102,8 @@ final class PlacementDriver {
         Layout layout = new Layout(state, observation);
         return operations.stream()
                 .filter(operation -> new OperationProgress(state, observation, layout, operation).isComplete())
-                .<Command>map(operation -> new Command.CompleteOperation(timeMillis, operation.id()))
+                .<LongFunction<Command>>map(
+                        operation -> timeMillis -> new Command.CompleteOperation(timeMillis, operation.id()))
                 .toList();
     }
 }

@@ -111,7 +111,10 @@ final class Balancer {
     private void balanceLoads(int partitionCount, PairFilter filter) {
         Map<Integer, List<Integer>> partitionsByDonor = new HashMap<>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            for (int slot = 0; slot < ReplicaSet.SIZE && isMovable(partition); slot++) {
+            if (!isMovable(partition)) {
+                continue;
+            }
+            for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
                 partitionsByDonor
                         .computeIfAbsent(layout.getHomeId(partition, slot), _ -> new ArrayList<>())
                         .add(partition);

@@ -10,7 +10,9 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
+import io.epochstore.ledger.state.NodeFilter;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * A working copy of the homes and of each node's load, which the planner changes as it chooses moves. Slots are numbered
@@ -29,7 +31,6 @@ public final class Layout {
 
     // Three for each partition.
     private final int[] homeIds;
-    private final int[] memberIds;
 
     // Indexed by node ID.
     private final int[] homeCounts;
@@ -48,10 +49,11 @@ public final class Layout {
         ClusterMap map = state.map();
         long waveBytes = map.settings().getValue(Setting.WAVE_SIZE);
         maxIncomingCount = Math.max(MIN_WAVE_PARTITIONS, waveBytes / Math.max(1, observation.getMeanPartitionBytes()));
-        homeIds = new int[map.getPartitionCount() * ReplicaSet.SIZE];
-        memberIds = new int[homeIds.length];
+        // Correct for the regular partitions. countPartition corrects the others.
+        homeIds = state.partitionIndex().copyMemberIds(map.getPartitionCount());
+        homeCounts = state.partitionIndex().countMemberships(state.lastNodeId());
         int size = state.lastNodeId() + 1;
-        homeCounts = new int[size];
+
         substituteCounts = new int[size];
         incomingCounts = new int[size];
         freeBytes = new long[size];
@@ -67,9 +69,7 @@ public final class Layout {
                 map, nodeId -> isLive(nodeId) && observation.getNode(nodeId).isOverdue())) {
             silentIds.clear();
         }
-        for (int partition = 0; partition < map.assignments().size(); partition++) {
-            countPartition(partition);
-        }
+        state.partitionIndex().streamIrregular().forEach(this::countPartition);
     }
 
     private void countPartition(int partition) {
@@ -78,7 +78,6 @@ public final class Layout {
             int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
             int memberId = assignment.current().getNodeId(slot);
             setHome(partition, slot, homeId);
-            memberIds[partition * ReplicaSet.SIZE + slot] = memberId;
             if (memberId != homeId) {
                 addSubstitute(memberId);
             }
@@ -186,7 +185,7 @@ public final class Layout {
     }
 
     int getMemberId(int partition, int slot) {
-        return memberIds[partition * ReplicaSet.SIZE + slot];
+        return state.partitionIndex().getMemberId(partition, slot);
     }
 
     void setHome(int partition, int slot, int nodeId) {
@@ -244,6 +243,12 @@ public final class Layout {
 
     public int[] listAvailableIds() {
         return availableIds.stream().toArray();
+    }
+
+    /** Returns the irregular partitions, and those that have a member whose ID meets {@code condition}. */
+    int[] listCandidates(IntPredicate condition) {
+        return state.partitionIndex()
+                .listCandidates(NodeFilter.selectNodes(state.map(), node -> condition.test(node.id())));
     }
 
     Assignment getAssignment(int partition) {

@@ -45,10 +45,9 @@ public final class Planner {
         Layout layout = new Layout(state, observation);
         NodeSelector selector = new NodeSelector(layout, layout.listAvailableIds(), random);
         PlanBuilder plan = new PlanBuilder(layout);
-        int partitionCount = state.map().assignments().size();
 
         Substitution substitution = new Substitution(layout, selector, plan);
-        for (int partition = 0; partition < partitionCount; partition++) {
+        for (int partition : layout.listCandidates(id -> !layout.isLive(id) || layout.isSilent(id))) {
             substitution.planPartition(partition);
         }
         boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();

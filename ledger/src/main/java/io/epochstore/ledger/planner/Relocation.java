@@ -28,9 +28,7 @@ final class Relocation {
     /** Returns whether a slot changes its home, in this plan or a later one. */
     boolean planMoves() {
         List<Vacancy> vacancies = new ArrayList<>();
-        for (int partition = 0;
-                partition < layout.getState().map().assignments().size();
-                partition++) {
+        for (int partition : layout.listCandidates(id -> !layout.canBeHome(id))) {
             for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
                 restoreOrigin(partition, slot);
                 int homeId = layout.getHomeId(partition, slot);

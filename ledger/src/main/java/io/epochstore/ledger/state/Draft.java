@@ -8,6 +8,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.settings.Settings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -188,16 +189,21 @@ final class Draft {
         NavigableMap<Integer, NodeRecord> allNodeRecords = new TreeMap<>(base.nodeRecords());
         allNodeRecords.putAll(nodeRecords);
         removedNodeIds.forEach(allNodeRecords::remove);
+        List<PartitionRecord> allPartitionRecords = mergePartitionRecords(map);
+        BitSet changedPartitions = new BitSet();
+        assignments.keySet().forEach(changedPartitions::set);
+        partitionRecords.keySet().forEach(changedPartitions::set);
         return new LedgerState(
                 map,
                 Collections.unmodifiableNavigableMap(allNodeRecords),
-                mergePartitionRecords(map),
+                allPartitionRecords,
                 mergeOperations(),
                 history,
                 appendBounded(base.retiredStoreIds(), retiredStoreIds, MAX_RETIRED_STORE_IDS),
                 getNextNodeId() - 1,
                 Math.max(base.lastOperationId(), operations.isEmpty() ? 0 : operations.lastKey()),
-                base.movedBytes() + movedBytes);
+                base.movedBytes() + movedBytes,
+                base.partitionIndex().withChanges(map, allPartitionRecords, changedPartitions));
     }
 
     private List<PartitionRecord> mergePartitionRecords(ClusterMap map) {

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The immutable replicated state. Its size depends on the cluster's size, not on its age.
@@ -20,6 +22,7 @@ import java.util.function.Predicate;
  * @param recentHistory the entries of the latest epochs, oldest first
  * @param retiredStoreIds the data directories of the most recently retired nodes
  * @param movedBytes the backfill and repair since the cluster was created, as last recorded
+ * @param partitionIndex derived from {@code map} and {@code partitionRecords}, and not stored
  */
 public record LedgerState(
         ClusterMap map,
@@ -30,10 +33,35 @@ public record LedgerState(
         List<UUID> retiredStoreIds,
         int lastNodeId,
         long lastOperationId,
-        long movedBytes) {
+        long movedBytes,
+        PartitionIndex partitionIndex) {
 
     /** The state before the first command. */
     public static final LedgerState EMPTY = createEmpty(new UUID(0, 0), 1);
+
+    /** Creates a state, and indexes all of its partitions. */
+    public LedgerState(
+            ClusterMap map,
+            NavigableMap<Integer, NodeRecord> nodeRecords,
+            List<PartitionRecord> partitionRecords,
+            NavigableMap<Long, Operation> operations,
+            List<HistoryEntry> recentHistory,
+            List<UUID> retiredStoreIds,
+            int lastNodeId,
+            long lastOperationId,
+            long movedBytes) {
+        this(
+                map,
+                nodeRecords,
+                partitionRecords,
+                operations,
+                recentHistory,
+                retiredStoreIds,
+                lastNodeId,
+                lastOperationId,
+                movedBytes,
+                PartitionIndex.createIndex(map, partitionRecords));
+    }
 
     static LedgerState createEmpty(UUID clusterId, int partitionBits) {
         return new LedgerState(
@@ -72,6 +100,14 @@ public record LedgerState(
         return operations.values().stream()
                 .anyMatch(operation ->
                         operation.isActive() && operation.nodeIds().contains(nodeId) && filter.test(operation));
+    }
+
+    /** Returns the assignments that have previous sets. */
+    public Stream<Assignment> streamUnsettled() {
+        return partitionIndex
+                .streamIrregular()
+                .mapToObj(map::getAssignment)
+                .filter(assignment -> !assignment.isSettled());
     }
 
     public List<Operation> listActiveOperations() {

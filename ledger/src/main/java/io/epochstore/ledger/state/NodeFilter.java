@@ -1,10 +1,13 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A group of nodes, in a form that can be tested against every partition without allocating. */
 public final class NodeFilter {
@@ -12,6 +15,16 @@ public final class NodeFilter {
 
     public NodeFilter(Collection<Integer> members) {
         members.forEach(nodeIds::set);
+    }
+
+    /** Returns the filter of the nodes of {@code map} that meet {@code condition}. */
+    public static NodeFilter selectNodes(ClusterMap map, Predicate<NodeInfo> condition) {
+        return new NodeFilter(
+                map.nodes().stream().filter(condition).map(NodeInfo::id).toList());
+    }
+
+    boolean isEmpty() {
+        return nodeIds.isEmpty();
     }
 
     public boolean containsNode(int nodeId) {

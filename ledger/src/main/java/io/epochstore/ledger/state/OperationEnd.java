@@ -55,7 +55,7 @@ final class OperationEnd {
     }
 
     private static void forgetOrigins(Draft draft, Set<Integer> nodeIds) {
-        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
+        for (int partition : draft.getBase().partitionIndex().streamIrregular().toArray()) {
             PartitionRecord record = draft.getPartitionRecord(partition);
             if (record.originIds().stream().anyMatch(nodeIds::contains)) {
                 draft.putPartitionRecord(partition, record.withoutOrigins(nodeIds));

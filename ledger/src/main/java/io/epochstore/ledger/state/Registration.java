@@ -140,7 +140,7 @@ public final class Registration {
     /** Clears the nodes' synced epochs, and supersedes the current sets that contain them. */
     private void invalidateAssignments() {
         NodeFilter filter = new NodeFilter(registeredIds);
-        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
+        for (int partition : draft.getBase().partitionIndex().listCandidates(filter)) {
             Assignment assignment = draft.getBase().map().getAssignment(partition);
             if (filter.isNamedBy(assignment)) {
                 List<SyncedEpoch> remaining = assignment.syncedEpochs().stream()

@@ -68,7 +68,7 @@ public final class Replacement {
     /** Supersedes each current set that contains one of {@code nodeIds} by a set with the same nodes. */
     static void supersedeSetsOf(Draft draft, Set<Integer> nodeIds) {
         NodeFilter filter = new NodeFilter(nodeIds);
-        for (int partition = 0; partition < draft.getPartitionCount() && !nodeIds.isEmpty(); partition++) {
+        for (int partition : draft.getBase().partitionIndex().listCandidates(filter)) {
             ReplicaSet current = draft.getBase().map().getAssignment(partition).current();
             if (filter.intersectsSet(current)) {
                 supersedeSet(draft, partition, current.listNodeIds());

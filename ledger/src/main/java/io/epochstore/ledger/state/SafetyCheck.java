@@ -43,9 +43,9 @@ public final class SafetyCheck {
         return List.copyOf(blockers);
     }
 
-    static List<Integer> listAffectedPartitions(LedgerState state, Set<Integer> nodeIds) {
+    public static List<Integer> listAffectedPartitions(LedgerState state, Set<Integer> nodeIds) {
         NodeFilter filter = new NodeFilter(nodeIds);
-        return IntStream.range(0, state.partitionRecords().size())
+        return IntStream.of(state.partitionIndex().listCandidates(filter))
                 .filter(partition -> filter.isAssignedTo(state, partition))
                 .boxed()
                 .toList();
@@ -143,7 +143,7 @@ public final class SafetyCheck {
         ClusterMap map = state.map();
         NavigableSet<Integer> safeIds = new TreeSet<>();
         map.nodes().stream().filter(node -> node.state() != NodeState.ACTIVE).forEach(node -> safeIds.add(node.id()));
-        for (int partition = 0; partition < map.assignments().size() && !safeIds.isEmpty(); partition++) {
+        for (int partition : state.partitionIndex().listCandidates(new NodeFilter(safeIds))) {
             Assignment assignment = map.getAssignment(partition);
             for (int nodeId : assignment.listNamedNodeIds()) {
                 if (safeIds.contains(nodeId)) {

@@ -3,7 +3,6 @@ package io.epochstore.ledger.status;
 import static io.epochstore.ledger.view.HealthCheck.Severity.CRITICAL;
 import static io.epochstore.ledger.view.HealthCheck.Severity.WARNING;
 
-import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -15,6 +14,7 @@ import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
+import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.HealthCheck;
@@ -90,8 +90,7 @@ final class HealthChecks {
             checks.add(new HealthCheck("REDUCED_REDUNDANCY", WARNING, message, advice, List.of()));
         }
         Set<Integer> uncoveredIds = new HashSet<>();
-        map.assignments().stream()
-                .filter(assignment -> !assignment.isSettled())
+        state.streamUnsettled()
                 .forEach(assignment ->
                         uncoveredIds.addAll(StallAnalysis.listUncoveredNodeIds(map, observation, assignment)));
         checkNodes(
@@ -176,13 +175,11 @@ final class HealthChecks {
     private void checkFullNodes() {
         Predicate<NodeInfo> isFull = node ->
                 MassFailure.isInService(node) && observation.getNode(node.id()).isFull();
-        if (map.nodes().stream().noneMatch(isFull)) {
-            return;
-        }
+
         int degradedCount = 0;
         int unwritableCount = 0;
-        for (Assignment assignment : map.assignments()) {
-            long fullCount = assignment.current().listNodeIds().stream()
+        for (int partition : state.partitionIndex().listCandidates(NodeFilter.selectNodes(map, isFull))) {
+            long fullCount = map.getAssignment(partition).current().listNodeIds().stream()
                     .map(map::getNode)
                     .filter(isFull)
                     .count();

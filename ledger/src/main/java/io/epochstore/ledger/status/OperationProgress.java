@@ -42,7 +42,7 @@ public final class OperationProgress {
                 .filter(id -> map.findNode(id) != null)
                 .toList();
         filter = new NodeFilter(nodeIds);
-        for (int partition = 0; partition < map.assignments().size(); partition++) {
+        for (int partition : state.partitionIndex().listCandidates(filter)) {
             if (isPending(partition)) {
                 pendingPartitions.add(partition);
                 copyBytes += countMissingCopies(partition) * observation.partitionBytes()[partition];
@@ -98,7 +98,7 @@ public final class OperationProgress {
     /** Whether no partition is about to become movable, so that the remaining deficit is due to racks or space. */
     private boolean isBalanceFinal() {
         return !MassFailure.isPresent(map)
-                && map.assignments().stream().noneMatch(assignment -> !assignment.isSettled() && canSettle(assignment))
+                && state.streamUnsettled().noneMatch(this::canSettle)
                 && map.nodes().stream()
                         .filter(node -> node.state() == NodeState.ACTIVE && node.isLive())
                         .allMatch(node -> observation.isResponsive(node.id()));

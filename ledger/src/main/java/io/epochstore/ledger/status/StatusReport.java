@@ -13,6 +13,7 @@ import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
@@ -32,7 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Builds the operator's views from one state and one observation. It visits every partition, so it runs off the loop. */
+/** Builds the operator's views from one state and one observation. Runs off the loop. */
 public final class StatusReport {
     private final LedgerState state;
     private final ClusterMap map;
@@ -73,9 +74,7 @@ public final class StatusReport {
                 checks.isEmpty() ? HealthCheck.Severity.OK : checks.getFirst().severity(),
                 checks,
                 map.getPartitionCount(),
-                (int) map.assignments().stream()
-                        .filter(assignment -> !assignment.isSettled())
-                        .count(),
+                (int) state.streamUnsettled().count(),
                 redundancy.stream()
                         .filter(level -> level.partitionCount() > 0)
                         .mapToInt(ClusterView.Redundancy::liveCopies)
@@ -96,8 +95,18 @@ public final class StatusReport {
         int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
         long[] blobCounts = new long[ReplicaSet.SIZE + 1];
         long[] byteCounts = new long[ReplicaSet.SIZE + 1];
-        for (int partition = 0; partition < map.assignments().size(); partition++) {
+        // A regular partition whose members are live has all of its copies.
+        partitionCounts[ReplicaSet.SIZE] = map.assignments().size();
+        blobCounts[ReplicaSet.SIZE] =
+                Arrays.stream(observation.partitionBlobCounts()).sum();
+        byteCounts[ReplicaSet.SIZE] =
+                Arrays.stream(observation.partitionBytes()).sum();
+        for (int partition :
+                state.partitionIndex().listCandidates(NodeFilter.selectNodes(map, node -> !node.isLive()))) {
             int copies = Math.min(ReplicaSet.SIZE, map.countLiveCopies(map.getAssignment(partition)));
+            partitionCounts[ReplicaSet.SIZE]--;
+            blobCounts[ReplicaSet.SIZE] -= observation.partitionBlobCounts()[partition];
+            byteCounts[ReplicaSet.SIZE] -= observation.partitionBytes()[partition];
             partitionCounts[copies]++;
             blobCounts[copies] += observation.partitionBlobCounts()[partition];
             byteCounts[copies] += observation.partitionBytes()[partition];
@@ -109,9 +118,7 @@ public final class StatusReport {
     }
 
     public List<NodeView> listNodes() {
-        int[] memberCounts = new int[state.lastNodeId() + 1];
-        map.assignments()
-                .forEach(assignment -> assignment.current().listNodeIds().forEach(id -> memberCounts[id]++));
+        int[] memberCounts = state.partitionIndex().countMemberships(state.lastNodeId());
         Map<Integer, List<Integer>> accusers = NodeObservation.collectAccusers(observation.nodes());
         Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, observation::isResponsive);
         return listNewestNodes().stream()
