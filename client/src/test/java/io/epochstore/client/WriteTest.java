@@ -11,6 +11,7 @@ import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.testkit.NetworkConditions;
 import java.time.Duration;
@@ -72,6 +73,28 @@ class WriteTest {
 
         assertThat(result).isEqualTo(new PutResult.Saved(Digest.compute(blob), size, 1, false));
         assertThat(cluster.countRequests(BlobRequest.Forward.class)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsANewBlobAsNewAfterAFailedAttemptHasStoredIt(boolean isForwarding) {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            ScriptedReplica replica = cluster.getReplica(nodeId);
+            replica.override = request -> {
+                boolean isWrite = request instanceof BlobRequest.Put || request instanceof BlobRequest.Forward;
+                if (!isWrite || replica.blobs.containsKey(digest)) {
+                    return null;
+                }
+                cluster.storeBlob(content, isForwarding ? new int[] {1, 2, 3} : new int[] {replica.nodeId});
+                return new Response.Failure(ErrorCode.NO_QUORUM, 1, "scripted");
+            };
+        }
+        ProtocolClient client =
+                cluster.createClient("writer", new ClientConfig(cluster.endpoints).withWriteForwarding(isForwarding));
+
+        PutResult result = cluster.await(callback -> client.put(content, callback));
+
+        assertThat(result).isEqualTo(new PutResult.Saved(digest, content.length, 1, false));
     }
 
     @ParameterizedTest

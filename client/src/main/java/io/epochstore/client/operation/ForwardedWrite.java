@@ -30,6 +30,7 @@ public final class ForwardedWrite extends Operation {
     private final Consumer<PutResult> callback;
     private @Nullable Peer forwarder;
     private long stagedByteCount;
+    private boolean hasSentContent;
 
     private ForwardedWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
         super(context, context.writeTicks);
@@ -144,6 +145,7 @@ public final class ForwardedWrite extends Operation {
 
     /** The request to a silent member times out on the forwarder before this one does. */
     private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
+        hasSentContent |= !(write instanceof BlobRequest.Commit);
         int memberTimeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
         Objects.requireNonNull(forwarder)
                 .sendRequest(
@@ -160,7 +162,15 @@ public final class ForwardedWrite extends Operation {
             callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent));
         } else {
             context.writeRetryCount++;
-            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, callback);
+            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, this::reportFallback);
         }
+    }
+
+    /** The copies that the fallback has found may be those of the failed attempt. */
+    private void reportFallback(PutResult result) {
+        callback.accept(
+                hasSentContent && result instanceof PutResult.Saved saved
+                        ? new PutResult.Saved(digest, saved.size(), saved.epoch(), false)
+                        : result);
     }
 }

@@ -48,7 +48,7 @@ final class ReplicaWrite {
     private boolean isRetry;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
-    private boolean wasPresent;
+    private boolean mayHaveAddedCopy;
     private long backlogBytes;
 
     private long uploadId;
@@ -79,9 +79,9 @@ final class ReplicaWrite {
         return acknowledgedEpoch >= 0;
     }
 
-    /** Whether the node held the blob before this write. */
+    /** Whether the node is known to have held the blob before this write. */
     boolean wasPresent() {
-        return wasPresent;
+        return !mayHaveAddedCopy;
     }
 
     /** Whether a request is pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
@@ -160,7 +160,7 @@ final class ReplicaWrite {
         }
         if (response instanceof Stored stored && stored.epoch() == attemptEpoch) {
             state = State.IDLE;
-            wasPresent = hasAcknowledged() ? wasPresent : stored.wasPresent();
+            mayHaveAddedCopy |= !stored.wasPresent();
             acknowledgedEpoch = attemptEpoch;
             needsContent = false;
             uploadId = 0;
@@ -183,6 +183,9 @@ final class ReplicaWrite {
         state = State.FAILED;
         if (failure.code() == ErrorCode.STALE_EPOCH) {
             staleEpoch = attemptEpoch;
+        } else {
+            // After a timeout, or a failed majority check, the retry finds the copy that this attempt has stored.
+            mayHaveAddedCopy |= needsContent || uploadId != 0;
         }
         operation.handleFailure(failure);
     }
