@@ -246,7 +246,8 @@ final class ClientConnection extends FramedConnection {
                 .connect(address)
                 .addListener(future -> {
                     if (!future.isSuccess()) {
-                        handleDisconnect(future.cause());
+                        // If it cannot create the socket, Netty calls this on its global executor.
+                        loop.execute(() -> handleDisconnect(future.cause()));
                     }
                 });
     }

@@ -39,10 +39,21 @@ enum LibC {
 
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
+    private static final int ENFILE = 23;
+    private static final int EMFILE = 24;
     private static final int ENOSPC = 28;
     private static final int EDQUOT = 122;
     private static final Map<Integer, String> ERROR_TEXTS = Map.of(
-            5, "input/output error", 13, "permission denied", 24, "too many open files", 30, "read-only file system");
+            5,
+            "input/output error",
+            13,
+            "permission denied",
+            ENFILE,
+            PortableFile.NO_DESCRIPTOR_TEXT + " in system",
+            EMFILE,
+            PortableFile.NO_DESCRIPTOR_TEXT,
+            30,
+            "read-only file system");
 
     private final String functionName;
 

@@ -16,10 +16,21 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system, locked against other processes while it is open. */
 public final class LocalDisk implements Disk, Closeable {
+    private interface Opener<T> {
+        T open() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
+    private static final long DESCRIPTOR_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Closing any channel of a file drops the process's lock on it, so a second attempt must not open one. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
@@ -59,12 +70,14 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openOrCreateFile(String name) throws IOException {
-        try {
-            openChannel(name).close();
-        } catch (IOException e) {
-            throw PortableFile.classifyFailure(e);
-        }
-        return openFile(name);
+        return awaitDescriptor(() -> {
+            try {
+                openChannel(name).close();
+            } catch (IOException e) {
+                throw PortableFile.classifyFailure(e);
+            }
+            return openFile(name);
+        });
     }
 
     @Override
@@ -83,7 +96,9 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public void syncDirectory() throws IOException {
-        syncDirectory(directory);
+        try (FileChannel channel = awaitDescriptor(() -> FileChannel.open(directory))) {
+            channel.force(true);
+        }
     }
 
     @Override
@@ -102,6 +117,26 @@ public final class LocalDisk implements Disk, Closeable {
     @Override
     public String toString() {
         return directory.toString();
+    }
+
+    /**
+     * Repeats {@code opener} while the process has no free file descriptor. A failed modification would fail the store for
+     * good, whereas a waiting one is a stall, which ends by itself.
+     */
+    private <T> T awaitDescriptor(Opener<T> opener) throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            try {
+                return opener.open();
+            } catch (IOException e) {
+                if (!String.valueOf(e.getMessage()).contains(PortableFile.NO_DESCRIPTOR_TEXT)) {
+                    throw e;
+                }
+                if (attempt == 0) {
+                    LOG.warn("a write waits for a file descriptor; raise the limit of open files: {}", e.getMessage());
+                }
+                LockSupport.parkNanos(DESCRIPTOR_RETRY_NANOS);
+            }
+        }
     }
 
     /** Refuses another program's directory before the lock file is created in it. */
@@ -145,13 +180,9 @@ public final class LocalDisk implements Disk, Closeable {
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
             Files.createDirectories(directory);
-            syncDirectory(parent);
-        }
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
+            try (FileChannel channel = FileChannel.open(parent)) {
+                channel.force(true);
+            }
         }
     }
 }

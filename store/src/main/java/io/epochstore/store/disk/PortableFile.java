@@ -12,6 +12,9 @@ import java.util.Arrays;
 
 /** A file for systems other than Linux. Every read goes to the read pool, and only compaction reclaims space. */
 final class PortableFile implements DiskFile {
+    /** How the C library, and so the JDK, describes {@code EMFILE} and {@code ENFILE}. */
+    static final String NO_DESCRIPTOR_TEXT = "Too many open files";
+
     private final Path path;
     private final FileChannel channel;
 
