@@ -2,9 +2,12 @@ package io.epochstore.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.ReplicaSet;
@@ -24,6 +27,7 @@ import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.Transport;
@@ -46,6 +50,8 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four real nodes under a scripted ledger. Nodes 0, 1 and 2 start as the replicas of every blob. */
 class StorageNodeTest {
@@ -78,6 +84,46 @@ class StorageNodeTest {
         assertFailure(call(0, new Put(firstEpoch, DIGEST, new byte[1])), ErrorCode.DIGEST_MISMATCH);
         assertFailure(call(3, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NOT_REPLICA);
         assertThat(stores).allMatch(store -> store.getCopyState(DIGEST) == CopyState.ABSENT);
+    }
+
+    /** An exception on the loop would stop the node. */
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MIN_VALUE, -1, 77, Integer.MAX_VALUE})
+    void answersPeerRequestsWithOutOfRangeValues(int value) {
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        int partition = nodes.getFirst().findMap().getPartition(DIGEST);
+        long longValue = (long) value << 32;
+        var position = new LogPosition(longValue, longValue);
+        var absentEntry = new LogPage.Entry(new Digest(DIGEST.word0(), 0, 0, 0), Limits.MAX_BLOB_BYTES);
+
+        assertFailure(
+                call(
+                        0,
+                        new SyncRequest.PullLogs(
+                                firstEpoch, 1, List.of(new SyncRequest.Cursor(value, position, false)))),
+                ErrorCode.INVALID_REQUEST);
+        assertThat(call(
+                        0,
+                        new SyncRequest.PullLogs(
+                                firstEpoch, value, List.of(new SyncRequest.Cursor(partition, position, true)))))
+                .isInstanceOf(Response.LogPages.class);
+        assertThat(call(0, new SyncRequest.AnnounceLogs(value, List.of(value, partition))))
+                .isEqualTo(Response.DONE);
+        assertThat(call(0, new Request.GetMap(longValue, value))).isInstanceOf(Response.MapUpdate.class);
+        assertFailure(call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, value, List.of())), ErrorCode.NOT_REPLICA);
+        assertFailure(
+                call(0, new SyncRequest.ConfirmHeld(firstEpoch, value, partition, List.of(absentEntry))),
+                ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void refusesToConfirmEntriesOfAnotherPartitionOrWithAnInvalidSize() {
+        int partition = nodes.getFirst().findMap().getPartition(DIGEST);
+        List<LogPage.Entry> entries = List.of(new LogPage.Entry(DIGEST, CONTENT.length));
+
+        assertFailure(
+                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition ^ 1, entries)), ErrorCode.INVALID_REQUEST);
+        assertThatIllegalArgumentException().isThrownBy(() -> new LogPage.Entry(DIGEST, -1));
     }
 
     @Test

@@ -74,6 +74,13 @@ public final class Releaser {
                         ErrorCode.NOT_REPLICA, "not a current member of partition=" + request.partition()));
                 return;
             }
+            if (!isPageOfPartition(request)) {
+                responder.accept(view.createFailure(
+                        ErrorCode.INVALID_REQUEST,
+                        "expected at most %d entries, all of partition=%d"
+                                .formatted(PAGE_ENTRIES, request.partition())));
+                return;
+            }
             List<LogPage.Entry> lacking = fetcher.listLacking(request.entries());
             if (lacking.isEmpty()) {
                 responder.accept(Response.DONE);
@@ -93,6 +100,13 @@ public final class Releaser {
                                             ErrorCode.UNAVAILABLE,
                                             "could not fetch every blob of partition=" + request.partition())));
         });
+    }
+
+    private boolean isPageOfPartition(ConfirmHeld request) {
+        ClusterMap map = context.view().getMap();
+        return request.entries().size() <= PAGE_ENTRIES
+                && request.entries().stream()
+                        .allMatch(entry -> map.getPartition(entry.digest()) == request.partition());
     }
 
     private boolean mayConfirm(ConfirmHeld request) {
