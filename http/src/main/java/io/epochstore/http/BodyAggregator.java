@@ -40,7 +40,8 @@ final class BodyAggregator implements BodyConsumer {
         checkSize(newLength, maxBodyBytes);
         if (newLength > buffer.length) {
             int capacity = Math.clamp(2L * buffer.length, newLength, maxBodyBytes);
-            if (!budget.tryReserve(exchange, capacity - buffer.length)) {
+            int addedBytes = capacity - Math.max(buffer.length, HttpLimits.UNRESERVED_BODY_BYTES);
+            if (addedBytes > 0 && !budget.tryReserve(exchange, addedBytes)) {
                 throw HttpException.createOverloaded("the memory for request bodies is in use; retry");
             }
             buffer = Arrays.copyOf(buffer, capacity);

@@ -30,6 +30,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final Router router;
     private final MemoryBudget bodyBudget;
+    private final AtomicInteger abandonedCount;
     private final long timeoutNanos;
     private final Deque<HttpObject> backlog = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
@@ -71,7 +73,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long deadlineNanos;
     private long bytesSinceProgress;
 
-    HttpConnection(Router router, MemoryBudget bodyBudget, Duration timeout) {
+    HttpConnection(Router router, MemoryBudget bodyBudget, AtomicInteger abandonedCount, Duration timeout) {
+        this.abandonedCount = abandonedCount;
         this.router = router;
         this.bodyBudget = bodyBudget;
         this.timeoutNanos = timeout.toNanos();
@@ -238,6 +241,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         isBodyPaused = false;
         if (completedExchange != null) {
             completedExchange.complete();
+            if (!completedExchange.isReleased()) {
+                abandonedCount.incrementAndGet();
+                completedExchange.addReleaseListener(abandonedCount::decrementAndGet);
+            }
         }
     }
 

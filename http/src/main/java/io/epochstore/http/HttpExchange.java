@@ -44,10 +44,14 @@ public final class HttpExchange {
     private final HttpHeaders responseHeaders =
             DefaultHttpHeadersFactory.headersFactory().newHeaders();
     private final List<Runnable> completionListeners = new ArrayList<>();
+    private final List<Runnable> releaseListeners = new ArrayList<>(0);
     private Map<String, String> pathParameters = Map.of();
     private byte[] body = NO_BYTES;
     private boolean isResponseStarted;
     private boolean isComplete;
+
+    /** The completion, and each call of {@link #retainResources} that has not been released. */
+    private int holderCount = 1;
 
     HttpExchange(HttpConnection connection, HttpRequest request) {
         this.connection = connection;
@@ -222,6 +226,28 @@ public final class HttpExchange {
         }
     }
 
+    /**
+     * Keeps the exchange's memory reserved, and its connection counted, until the returned action runs. For work that
+     * continues after a disconnect. Both calls are confined to the loop, and this one precedes the completion.
+     */
+    public Runnable retainResources() {
+        holderCount++;
+        return this::releaseResources;
+    }
+
+    boolean isReleased() {
+        return holderCount == 0;
+    }
+
+    /** Runs {@code listener} once the exchange has completed and no work retains it; at once if that is so. */
+    void addReleaseListener(Runnable listener) {
+        if (isReleased()) {
+            listener.run();
+        } else {
+            releaseListeners.add(listener);
+        }
+    }
+
     EventExecutor getLoop() {
         return connection.getLoop();
     }
@@ -242,6 +268,14 @@ public final class HttpExchange {
         isComplete = true;
         completionListeners.forEach(Runnable::run);
         completionListeners.clear();
+        releaseResources();
+    }
+
+    private void releaseResources() {
+        if (--holderCount == 0) {
+            releaseListeners.forEach(Runnable::run);
+            releaseListeners.clear();
+        }
     }
 
     private void sendResponse(HttpResponseStatus status, byte[] content) {

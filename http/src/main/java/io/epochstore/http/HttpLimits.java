@@ -16,6 +16,12 @@ public record HttpLimits(int maxConnectionCount, long maxAggregatedBytes, Durati
     /** The most bytes of one read from a socket, and of one call of {@link BodyConsumer#acceptContent}. */
     public static final int MAX_READ_BYTES = 256 << 10;
 
+    /**
+     * The part of each request body that the connection limit bounds instead of {@code maxAggregatedBytes}. It holds the
+     * usual batch of Git LFS, which does not repeat a batch request after 503.
+     */
+    static final int UNRESERVED_BODY_BYTES = 32 << 10;
+
     static final int MIN_PROGRESS_BYTES = 64 << 10;
     static final int MAX_REQUEST_LINE_BYTES = 4 << 10;
     static final int MAX_HEADER_BYTES = 8 << 10;

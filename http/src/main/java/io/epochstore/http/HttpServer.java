@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server that spreads its connections over existing event loops. It starts no thread of its own. */
@@ -33,6 +34,10 @@ public final class HttpServer implements AutoCloseable {
     private final List<Worker> workers;
     private final List<MemoryBudget> bodyBudgets;
     private final ChannelGroup connections;
+
+    /** The exchanges whose client has left while their work continues. Each counts as a connection. */
+    private final AtomicInteger abandonedCount = new AtomicInteger();
+
     private final Channel listener;
     private int nextWorkerIndex;
 
@@ -84,7 +89,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
-        if (connections.size() >= limits.maxConnectionCount()) {
+        if (connections.size() + abandonedCount.get() >= limits.maxConnectionCount()) {
             channel.unsafe().closeForcibly();
             return;
         }
@@ -105,7 +110,8 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpRequestDecoder(decoderConfig),
                         new HttpResponseEncoder(),
-                        new HttpConnection(worker.router(), bodyBudgets.get(workerIndex), limits.timeout()));
+                        new HttpConnection(
+                                worker.router(), bodyBudgets.get(workerIndex), abandonedCount, limits.timeout()));
         worker.loop().register(channel);
         connections.add(channel);
     }

@@ -1,8 +1,6 @@
 package io.epochstore.http;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -11,17 +9,10 @@ import java.util.concurrent.TimeUnit;
 public final class MemoryBudget {
     private record Waiter(HttpExchange exchange, long byteCount, Runnable task) {}
 
-    /** The bytes of one exchange. Its completion is one of the holders. */
-    private static final class Reservation {
-        long byteCount;
-        int holderCount = 1;
-    }
-
     private static final long MAX_WAIT_SECONDS = 30;
 
     private final long capacityBytes;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
-    private final Map<HttpExchange, Reservation> reservations = new HashMap<>();
     private long usedBytes;
     private boolean isResuming;
 
@@ -29,12 +20,12 @@ public final class MemoryBudget {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Reserves {@code byteCount} until the exchange completes, if that much is free now. */
+    /** Reserves {@code byteCount} until the exchange has completed and is not retained, if that much is free now. */
     public boolean tryReserve(HttpExchange exchange, long byteCount) {
         if (!waiters.isEmpty() || !hasCapacityFor(byteCount)) {
             return false;
         }
-        holdUntilCompletion(exchange, byteCount);
+        holdUntilRelease(exchange, byteCount);
         return true;
     }
 
@@ -62,16 +53,6 @@ public final class MemoryBudget {
         });
     }
 
-    /** Keeps the exchange's bytes reserved until the returned action runs, for work that continues after a disconnect. */
-    public Runnable retainReservation(HttpExchange exchange) {
-        Reservation reservation = reservations.get(exchange);
-        if (reservation == null) {
-            return () -> {};
-        }
-        reservation.holderCount++;
-        return () -> releaseReservation(reservation);
-    }
-
     private void expireWaiter(Waiter waiter) {
         if (waiters.contains(waiter)) {
             waiter.exchange()
@@ -85,24 +66,12 @@ public final class MemoryBudget {
         return usedBytes == 0 || usedBytes + byteCount <= capacityBytes;
     }
 
-    private void holdUntilCompletion(HttpExchange exchange, long byteCount) {
+    private void holdUntilRelease(HttpExchange exchange, long byteCount) {
         usedBytes += byteCount;
-        boolean isNew = !reservations.containsKey(exchange);
-        Reservation reservation = reservations.computeIfAbsent(exchange, _ -> new Reservation());
-        reservation.byteCount += byteCount;
-        if (isNew) {
-            exchange.addCompletionListener(() -> {
-                reservations.remove(exchange);
-                releaseReservation(reservation);
-            });
-        }
-    }
-
-    private void releaseReservation(Reservation reservation) {
-        if (--reservation.holderCount == 0) {
-            usedBytes -= reservation.byteCount;
+        exchange.addReleaseListener(() -> {
+            usedBytes -= byteCount;
             resumeWaiters();
-        }
+        });
     }
 
     private void resumeWaiters() {
@@ -113,7 +82,7 @@ public final class MemoryBudget {
         while (!waiters.isEmpty() && hasCapacityFor(waiters.iterator().next().byteCount())) {
             Waiter waiter = waiters.iterator().next();
             waiters.remove(waiter);
-            holdUntilCompletion(waiter.exchange(), waiter.byteCount());
+            holdUntilRelease(waiter.exchange(), waiter.byteCount());
             waiter.exchange().runGuarded(waiter.task());
         }
         isResuming = false;

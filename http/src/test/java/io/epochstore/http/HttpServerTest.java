@@ -207,10 +207,13 @@ class HttpServerTest {
     @Test
     void shedsBodiesBeyondMemoryBudget() throws Exception {
         startServer(new HttpLimits(10, 15, Duration.ofMinutes(1)));
-        String request = "POST /hold HTTP/1.1\nContent-Length: 10\n\n0123456789";
+        String request = createPost("/hold", HttpLimits.UNRESERVED_BODY_BYTES + 10);
         RawConnection first = connect().sendText(request);
         HttpExchange exchange = heldExchanges.take();
         assertThat(connect().sendText(request).readReply().body()).contains("OVERLOADED");
+        RawConnection small = connect().sendText(createPost("/hold", HttpLimits.UNRESERVED_BODY_BYTES / 2));
+        heldExchanges.take().sendEmpty(OK);
+        assertThat(small.readReply().status()).isEqualTo(200);
         exchange.sendEmpty(OK);
         assertThat(first.readReply().status()).isEqualTo(200);
         first.sendText(request);
@@ -229,7 +232,7 @@ class HttpServerTest {
         CompletableFuture.runAsync(
                         () -> {
                             assertThat(budget.tryReserve(first, 10)).isTrue();
-                            Runnable releaseMemory = budget.retainReservation(first);
+                            Runnable releaseMemory = first.retainResources();
                             first.sendEmpty(OK);
                             assertThat(budget.tryReserve(second, 10)).isFalse();
                             releaseMemory.run();
@@ -238,6 +241,21 @@ class HttpServerTest {
                         },
                         loop)
                 .get();
+    }
+
+    @Test
+    void countsRetainedExchangeAsConnectionAfterItsOwnHasClosed() throws Exception {
+        startServer(new HttpLimits(1, 1000, Duration.ofMinutes(1)));
+        RawConnection first = connect().sendText("GET /hold HTTP/1.1\nConnection: close\n\n");
+        HttpExchange exchange = heldExchanges.take();
+        Runnable release =
+                CompletableFuture.supplyAsync(exchange::retainResources, loop).get();
+        exchange.sendEmpty(OK);
+        first.readUntilClosed();
+
+        assertThat(connect().readUntilClosed()).isEmpty();
+        CompletableFuture.runAsync(release, loop).get();
+        assertThat(getStatus("/echo/a", "")).isEqualTo(200);
     }
 
     @Test
@@ -257,6 +275,10 @@ class HttpServerTest {
     private void writeChunks(HttpExchange exchange, byte[] chunk, AtomicLong chunkCount) {
         chunkCount.incrementAndGet();
         exchange.writeContent(chunk, () -> loop.execute(() -> writeChunks(exchange, chunk, chunkCount)));
+    }
+
+    private static String createPost(String path, int bodyBytes) {
+        return "POST %s HTTP/1.1\nContent-Length: %d\n\n%s".formatted(path, bodyBytes, "x".repeat(bodyBytes));
     }
 
     private int getStatus(String path, String authorization) throws IOException {

@@ -95,7 +95,9 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
 
     /** Only a saved blob (P3) loses its action. One copy, or an undecided check, is uploaded again. */
     private void planUploads(Batch batch, List<Digest> digests) {
+        Runnable release = batch.exchange().retainResources();
         client.findMissing(digests, result -> {
+            release.run();
             Set<Digest> missing =
                     new HashSet<>(result instanceof ExistenceResult.Checked checked ? checked.missing() : digests);
             batch.sendResponse(pointer -> missing.contains(pointer.getDigest())
@@ -107,8 +109,10 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
     /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */
     private void planDownloads(Batch batch, List<Digest> digests) {
         Map<Digest, GetResult> results = new HashMap<>();
+        Runnable release = batch.exchange().retainResources();
         Runnable respondIfComplete = () -> {
             if (results.size() == digests.size()) {
+                release.run();
                 batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
                     case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
                     case GetResult.Found found

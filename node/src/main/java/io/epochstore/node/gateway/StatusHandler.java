@@ -50,8 +50,12 @@ final class StatusHandler {
     }
 
     void handleMetrics(HttpExchange exchange, EventLoop loop) {
-        monitor.takeSnapshot(snapshot ->
-                loop.execute(() -> WorkerSteps.runOffLoop(loop, exchange, () -> sendMetrics(exchange, snapshot))));
+        monitor.takeSnapshot(snapshot -> loop.execute(() -> loop.offload(
+                () -> {
+                    exchange.runGuarded(() -> sendMetrics(exchange, snapshot));
+                    return exchange;
+                },
+                _ -> {})));
     }
 
     private synchronized void sendMetrics(HttpExchange exchange, NodeMonitor.Snapshot snapshot) {

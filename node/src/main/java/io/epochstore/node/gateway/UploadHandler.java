@@ -116,9 +116,9 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
             source.close();
             return;
         }
-        Runnable releaseMemory = budget.retainReservation(exchange);
+        Runnable release = exchange.retainResources();
         Consumer<PutResult> callback = result -> {
-            releaseMemory.run();
+            release.run();
             switch (result) {
                 case PutResult.Saved saved -> onSaved.accept(saved);
                 case Failed failure -> exchange.sendFailure(ApiErrors.convertFailure(failure));
