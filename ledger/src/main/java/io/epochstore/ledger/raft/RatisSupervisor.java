@@ -24,6 +24,7 @@ final class RatisSupervisor {
     private volatile long leaderSeenNanos = System.nanoTime();
     private long lastDurableIndex;
     private int stalledPollCount;
+    private boolean hasBeenVoter;
 
     RatisSupervisor(RatisReplica replica, MemberClient client) {
         this.replica = replica;
@@ -35,6 +36,7 @@ final class RatisSupervisor {
             if (replica.findLeader() != null) {
                 leaderSeenNanos = System.nanoTime();
             }
+            hasBeenVoter |= replica.getVoterSet().isEstablishedVoter(replica.getSelf());
             checkDisk();
             Thread.sleep(POLL_INTERVAL);
         }
@@ -44,8 +46,14 @@ final class RatisSupervisor {
         return replica.findLeader() != null || System.nanoTime() - leaderSeenNanos < interval.toNanos();
     }
 
-    /** A removed follower may never receive the configuration without it, so this also asks the other members. */
+    /**
+     * A removed follower may never receive the configuration without it, so this also asks the other members. Ratis also
+     * closes a joining member whose addition a new leader has overwritten. That one must be restarted, and joins again.
+     */
     boolean wasRemoved() {
+        if (!hasBeenVoter) {
+            return false;
+        }
         VoterSet own = replica.getVoterSet();
         List<MemberStatus> others = client.collectStatuses(own.voters().stream()
                 .filter(voter -> !voter.equals(replica.getSelf()))

@@ -37,6 +37,11 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
         return new LedgerMembership(version, toEndpoints(voters), toEndpoints(oldVoters));
     }
 
+    /** Whether {@code voter} is named other than by a joint change that adds it, which may still be overwritten. */
+    boolean isEstablishedVoter(Voter voter) {
+        return (oldVoters.isEmpty() ? voters : oldVoters).contains(voter);
+    }
+
     /** Whether {@code group} holds a majority of the voters, and of the old voters too during a joint change. */
     boolean isMajority(Collection<Voter> group) {
         return isMajorityOf(voters, group) && (oldVoters.isEmpty() || isMajorityOf(oldVoters, group));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.runtime.Transport;
 import io.epochstore.ledger.raft.MemberRequest.CallRatis;
 import io.epochstore.ledger.raft.MemberRequest.RatisMethod;
 import io.epochstore.net.NettyEventLoop;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -28,6 +26,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One Ratis server as it joins and leaves. The test sends the leader's calls, so no result depends on timing. */
@@ -36,8 +35,12 @@ class MemberLifeCycleTest {
 
     private final RaftGroupId groupId = RaftGroupId.randomId();
     private final Voter leader = Voter.createFounder(new MemberAddress("leader", "127.0.0.1", 1, 2, 3));
-    private final Voter member = Voter.createUnique(new MemberAddress("member", "127.0.0.1", 4, 5, 6));
+    private final MemberIdentity identity =
+            MemberIdentity.createJoining(groupId.getUuid(), new MemberAddress("member", "127.0.0.1", 4, 5, 6));
+    private final Voter member = identity.voter();
     private final NettyEventLoop loop = new NettyEventLoop("member-life-cycle", Throwable::printStackTrace);
+    private final MemberClient client = new MemberClient(
+            loop, (_, _, _, _, handler) -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped")));
     private final RatisRpc rpc = createRpc();
 
     @TempDir
@@ -74,12 +77,7 @@ class MemberLifeCycleTest {
     /** A removed leader serves status requests between the closing of its log and its exit. */
     @Test
     void reportsItsAppliedEntryAfterItsLogHasClosed() throws IOException {
-        HistoryArchive archive = new HistoryArchive(Files.createDirectory(directory.resolve("history")));
-        RatisReplica replica = new RatisReplica(
-                MemberIdentity.createJoining(UUID.randomUUID(), member.address()),
-                directory.resolve("raft"),
-                rpc,
-                new RatisStateMachine(archive, (_, _) -> {}, _ -> {}));
+        RatisReplica replica = createReplica();
         try (replica) {
             replica.start();
         }
@@ -88,33 +86,63 @@ class MemberLifeCycleTest {
         assertThat(replica.getLastEntry()).isEqualTo(replica.getApplied().entry());
     }
 
+    /** A removed member exits with status 0, after which no supervisor would start it again. */
+    @Test
+    @Timeout(60)
+    void doesNotCountAsRemovedIfItsAdditionIsOverwritten() throws Exception {
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+            var supervisor = new RatisSupervisor(replica, client);
+            LogEntryProto.Builder joint = createConfigurationEntry(1, List.of(leader, member)).toBuilder();
+            joint.getConfigurationEntryBuilder().addOldPeers(leader.toPeer().getRaftPeerProto());
+            LogEntryProto replacement = createConfigurationEntry(1, List.of(leader)).toBuilder()
+                    .setTerm(TERM + 1)
+                    .build();
+
+            replica.handleCall(createAppend(TERM, 0, List.of(createConfigurationEntry(0, List.of(leader)))));
+            replica.handleCall(createAppend(TERM, 1, List.of(joint.build())));
+            replica.handleCall(createAppend(TERM, 1, List.of()));
+            replica.handleCall(createAppend(TERM + 1, 1, List.of(replacement)));
+            supervisor.superviseUntilClosed();
+
+            assertThat(supervisor.wasRemoved()).isFalse();
+        }
+    }
+
+    private RatisReplica createReplica() throws IOException {
+        HistoryArchive archive = new HistoryArchive(Files.createDirectory(directory.resolve("history")));
+        return new RatisReplica(
+                identity, directory.resolve("raft"), rpc, new RatisStateMachine(archive, (_, _) -> {}, _ -> {}));
+    }
+
     private RatisRpc createRpc() {
         VotingGate gate = new VotingGate();
         gate.setBound(new VotingGate.Bound(0, EntryId.NONE));
-        Transport transport =
-                (_, _, _, _, handler) -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped"));
-        return new RatisRpc(member, new MemberClient(loop, transport), gate);
+        return new RatisRpc(member, client, gate);
     }
 
-    /** Sends what a leader sends once it considers the member caught up: {@code initializing} is false. */
     private void sendAppend(RaftServer server, long nextIndex, List<LogEntryProto> entries) throws IOException {
+        byte[] reply = rpc.handleCall(server, createAppend(TERM, nextIndex, entries));
+        assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
+                .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+    }
+
+    /** Returns what a leader sends once it considers the member caught up: {@code initializing} is false. */
+    private CallRatis createAppend(long leaderTerm, long nextIndex, List<LogEntryProto> entries) {
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(leader.toPeer().getId().toByteString())
-                        .setReplyId(server.getId().toByteString())
+                        .setReplyId(member.toPeer().getId().toByteString())
                         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId)))
-                .setLeaderTerm(TERM)
+                .setLeaderTerm(leaderTerm)
                 .setLeaderCommit(nextIndex - 1)
                 .setInitializing(false)
                 .addAllEntries(entries);
         if (nextIndex > 0) {
             request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(nextIndex - 1));
         }
-        CallRatis call = new CallRatis(
+        return new CallRatis(
                 member.raftId(), RatisMethod.APPEND_ENTRIES, request.build().toByteArray());
-        assertThat(AppendEntriesReplyProto.parseFrom(rpc.handleCall(server, call))
-                        .getResult())
-                .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
     }
 
     private static LogEntryProto createConfigurationEntry(long index, List<Voter> voters) {
