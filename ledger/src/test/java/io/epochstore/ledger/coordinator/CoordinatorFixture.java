@@ -94,6 +94,11 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     private LedgerState state = LedgerState.EMPTY;
     private long appliedIndex;
 
+    /** Creates a leader whose timers have not started, and which so stays at epoch 0. */
+    CoordinatorFixture() {
+        rackCount = 1;
+    }
+
     /** Starts a cluster whose nodes, node-1 and up, are dealt over the racks in turn. */
     CoordinatorFixture(int nodeCount, int rackCount) {
         this.rackCount = rackCount;

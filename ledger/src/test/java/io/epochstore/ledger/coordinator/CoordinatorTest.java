@@ -47,6 +47,15 @@ class CoordinatorTest {
     }
 
     @Test
+    void answersAChangeBeforeTheFirstEpochAsIfThereWereNoLeader() {
+        CoordinatorFixture newLedger = new CoordinatorFixture();
+
+        assertThat(newLedger.submitOperation(OperationType.ADD, false, "node-1"))
+                .isEqualTo(new AdminResult.Failure<>(RejectionCode.NOT_LEADER, "ledger-1 is not the leader"));
+        assertThat(newLedger.appendedCommands).containsExactly(new Command.Barrier());
+    }
+
+    @Test
     void raisesTheHealthToTheSeverityOfAnAddedCheck() {
         ClusterView cluster = fixture.describeCluster();
         HealthCheck warning = new HealthCheck("LEDGER_MEMBER_DOWN", HealthCheck.Severity.WARNING, "", "", List.of());
