@@ -89,13 +89,20 @@ final class ProcessControl {
     /** Returns the running process of {@code entry}. A process that has only reused its PID is never returned. */
     Optional<ProcessHandle> findProcess(ProcessEntry entry) {
         return ProcessHandle.of(entry.pid()).filter(handle -> {
-            String commandLine = readProcFile(handle, "cmdline");
-            // The command line is empty for a moment during exec, and for good once the process exits.
-            while (commandLine.isEmpty() && isOwnChild(handle) && !hasExited(handle)) {
+            String lastCommandLine = "";
+            while (true) {
+                String commandLine = readProcFile(handle, "cmdline");
+                if (commandLine.contains("\0" + formatMarker(entry) + "\0")) {
+                    return true;
+                }
+                // A read that overlaps the exec of setsid, taskset or setpriv is empty or truncated.
+                boolean isStable = !commandLine.isEmpty() && commandLine.equals(lastCommandLine);
+                if (isStable || !isOwnChild(handle) || hasExited(handle)) {
+                    return false;
+                }
+                lastCommandLine = commandLine;
                 Polling.sleep(Duration.ofMillis(1));
-                commandLine = readProcFile(handle, "cmdline");
             }
-            return commandLine.contains("\0" + formatMarker(entry) + "\0");
         });
     }
 
