@@ -12,6 +12,8 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
@@ -23,6 +25,7 @@ final class NodeMetrics {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RequestCounters counters;
+    private final Set<RequestCounters.Key> registeredKeys = new HashSet<>();
     private Snapshot snapshot;
 
     NodeMetrics(String nodeName, Snapshot firstSnapshot, RequestCounters counters, IntSupplier connectionCount) {
@@ -72,7 +75,16 @@ final class NodeMetrics {
 
     void sendMetrics(HttpExchange exchange, Snapshot newSnapshot) {
         snapshot = newSnapshot;
-        counters.forEach((key, totals) -> FunctionTimer.builder(
+        counters.forEach((key, totals) -> {
+            if (registeredKeys.add(key)) {
+                addRequestTimer(key, totals);
+            }
+        });
+        new MetricsHandler(registry).handleExchange(exchange);
+    }
+
+    private void addRequestTimer(RequestCounters.Key key, RequestCounters.Totals totals) {
+        FunctionTimer.builder(
                         PREFIX + "http.requests",
                         totals,
                         value -> value.responseCount().sum(),
@@ -80,8 +92,7 @@ final class NodeMetrics {
                         TimeUnit.NANOSECONDS)
                 .description("HTTP responses, and the time from the request's head to the response's head")
                 .tags("method", key.method(), "status", Integer.toString(key.statusCode()))
-                .register(registry));
-        new MetricsHandler(registry).handleExchange(exchange);
+                .register(registry);
     }
 
     private void addGauge(String name, String description, ToDoubleFunction<Snapshot> getter) {
