@@ -25,7 +25,8 @@ final class RatisSettings {
     /** The largest entry, batch of entries or snapshot chunk. Leaves room in a request frame for the headers. */
     static final int MAX_MESSAGE_BYTES = Limits.MAX_REQUEST_FRAME_BYTES - (64 << 10);
 
-    private static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("4MB");
+    /** Ratis keeps the open segment on the heap, where a small entry takes several times its size. A larger entry fits. */
+    private static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("512KB");
 
     private RatisSettings() {}
 
@@ -61,7 +62,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_MESSAGE_BYTES));
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(Limits.MAX_REQUEST_FRAME_BYTES));
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_SIZE);
-        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_SIZE);
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     }
 
