@@ -7,6 +7,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
 final class LinuxFile implements DiskFile {
@@ -33,16 +35,32 @@ final class LinuxFile implements DiskFile {
     private static final int DIRECT_UNIT_BYTES = (2 << 20) + BLOCK_BYTES;
     private static final int UNUSABLE = -1;
     private static final int NOT_OPENED = -2;
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
 
     /** One thread's native memory. */
     private static final class Scratch {
+        /** Idle pool threads end, and only a collection would free their memory. So their successors take it over. */
+        private static final List<Scratch> ALL = new ArrayList<>();
+
         /** Holds a {@code struct iovec} or a {@code struct statx}. */
         final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
 
         private MemorySegment directBuffer = MemorySegment.NULL;
+
+        private Thread owner = Thread.currentThread();
+
+        static synchronized Scratch acquire() {
+            for (Scratch scratch : ALL) {
+                if (!scratch.owner.isAlive()) {
+                    scratch.owner = Thread.currentThread();
+                    return scratch;
+                }
+            }
+            ALL.add(new Scratch());
+            return ALL.getLast();
+        }
 
         MemorySegment getDirectBuffer() {
             if (directBuffer.byteSize() == 0) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.disk.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,30 @@ final class LocalDiskTest {
 
         static void main(String[] arguments) throws IOException {
             LocalDisk.open(Path.of(arguments[0])).close();
+        }
+    }
+
+    /** Only a collection would free the buffers of a thread that has ended, and a node may run none for hours. */
+    @Test
+    void reusesTheNativeBuffersOfThreadsThatHaveEnded() throws Exception {
+        BufferPoolMXBean directPool = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .findFirst()
+                .orElseThrow();
+        byte[] content = new byte[200 << 10];
+        try (LocalDisk disk = LocalDisk.open(directory);
+                DiskFile file = disk.openOrCreateFile("segment")) {
+            long startBytes = directPool.getMemoryUsed();
+            for (int index = 0; index < 100; index++) {
+                var write = new FutureTask<>(() -> {
+                    file.write(0, content);
+                    return true;
+                });
+                Thread.ofPlatform().start(write).join();
+                write.get();
+            }
+
+            assertThat(directPool.getMemoryUsed() - startBytes).isLessThan(8 << 20);
         }
     }
 }
