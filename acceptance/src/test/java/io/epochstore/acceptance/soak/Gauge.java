@@ -1,27 +1,29 @@
 package io.epochstore.acceptance.soak;
 
-/** A resource that must stay bounded, with the growth that noise and the stored blobs' index may cause in an hour. */
+/**
+ * A resource that must stay bounded. Each has the growth that noise and the stored blobs may cause in 20 minutes, and a
+ * limit for every sample.
+ */
 enum Gauge {
-    LIVE_HEAP_KIB(8 << 10),
-    RESIDENT_KIB(48 << 10),
-    FILE_DESCRIPTORS(24),
-    THREADS(16),
+    LIVE_HEAP_KIB(2 << 10, 32 << 10),
+    /** Includes the heap of 256 MiB. */
+    RESIDENT_KIB(8 << 10, 420 << 10),
+    FILE_DESCRIPTORS(8, 200),
+    THREADS(4, 80),
     /** The data directory's allocated space less the content of its blobs. For a ledger member, all of it. */
-    DISK_OVERHEAD_KIB(160 << 10),
-    RECLAIMABLE_KIB(128 << 10),
+    DISK_OVERHEAD_KIB(24 << 10, 256 << 10),
+    RECLAIMABLE_KIB(16 << 10, 192 << 10),
     /** Copies beyond 3 of each saved blob, per thousand of all copies. */
-    SURPLUS_COPIES_PERMILLE(150),
-    UNSETTLED_PARTITIONS(8),
+    SURPLUS_COPIES_PERMILLE(10, 150),
+    UNSETTLED_PARTITIONS(0, 8),
     /** The longest list of previous replica sets that a partition had in any epoch since the last sample. */
-    MAX_PREVIOUS_SETS(3);
+    MAX_PREVIOUS_SETS(1, 5);
 
-    private final long allowedGrowth;
+    final long allowedGrowth;
+    final long limit;
 
-    Gauge(long allowedGrowth) {
+    Gauge(long allowedGrowth, long limit) {
         this.allowedGrowth = allowedGrowth;
-    }
-
-    long getAllowedGrowth() {
-        return allowedGrowth;
+        this.limit = limit;
     }
 }

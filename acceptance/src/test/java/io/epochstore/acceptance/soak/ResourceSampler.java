@@ -69,17 +69,23 @@ final class ResourceSampler {
         long allocatedKib = extractNumber(runProgram("du", "-sk", dataDirectory), "^(\\d+)");
         addSample(name, Gauge.DISK_OVERHEAD_KIB, allocatedKib - (contentBytes >> 10));
 
-        String pid = Long.toString(
-                cluster.processes().findProcess(name).orElseThrow().pid());
+        String pid = getPid(name);
         String status = Files.readString(Path.of("/proc", pid, "status"));
         addSample(name, Gauge.RESIDENT_KIB, extractNumber(status, "^RssAnon:\\s+(\\d+)"));
         addSample(name, Gauge.THREADS, extractNumber(status, "^Threads:\\s+(\\d+)"));
         try (Stream<Path> descriptors = Files.list(Path.of("/proc", pid, "fd"))) {
             addSample(name, Gauge.FILE_DESCRIPTORS, descriptors.count());
         }
+    }
 
-        String histogram = runProgram(JCMD.toString(), pid, "GC.class_histogram");
+    /** Runs a full collection, which also frees native memory that the process would otherwise have kept. */
+    void sampleLiveHeap(String name) {
+        String histogram = runProgram(JCMD.toString(), getPid(name), "GC.class_histogram");
         addSample(name, Gauge.LIVE_HEAP_KIB, extractNumber(histogram, "^Total\\s+\\d+\\s+(\\d+)") >> 10);
+    }
+
+    private String getPid(String name) {
+        return Long.toString(cluster.processes().findProcess(name).orElseThrow().pid());
     }
 
     private void addSample(String subject, Gauge gauge, long value) {

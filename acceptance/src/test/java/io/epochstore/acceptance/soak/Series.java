@@ -1,6 +1,7 @@
 package io.epochstore.acceptance.soak;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The samples of one gauge of one process. The first third is the warm-up, and the other two are compared. */
@@ -19,19 +20,14 @@ final class Series {
     }
 
     boolean isBounded() {
-        return computeMedian(2) - computeMedian(1) <= gauge.getAllowedGrowth();
+        return computeMedian(2) - computeMedian(1) <= gauge.allowedGrowth && Collections.max(samples) <= gauge.limit;
     }
 
     @Override
     public String toString() {
         return "%-9s %-24s medians=%d,%d,%d max=%d"
                 .formatted(
-                        subject,
-                        gauge,
-                        computeMedian(0),
-                        computeMedian(1),
-                        computeMedian(2),
-                        samples.stream().max(Long::compare).orElseThrow());
+                        subject, gauge, computeMedian(0), computeMedian(1), computeMedian(2), Collections.max(samples));
     }
 
     private long computeMedian(int thirdIndex) {

@@ -51,6 +51,9 @@ class SoakTest {
             for (String name : churn.listPermanentNodes()) {
                 sampler.sampleNode(name);
             }
+            // The other permanent nodes are never collected on request, as in production.
+            sampler.sampleLiveHeap(churn.getPermanentMember());
+            sampler.sampleLiveHeap(churn.listPermanentNodes().getFirst());
         }
 
         sampler.listSeries().forEach(System.out::println);
@@ -58,7 +61,7 @@ class SoakTest {
         cluster.verifyRecovery();
         assertThat(sampler.listSeries())
                 .filteredOn(series -> !series.isBounded())
-                .as("the gauges that grew from the second third of the run to the last")
+                .as("the gauges that exceeded their limit, or grew from the second third of the run to the last")
                 .isEmpty();
     }
 }
