@@ -10,11 +10,5 @@ import java.util.List;
  */
 public record LogPage(List<Entry> entries, LogPosition lastPosition, boolean isAtEnd) {
     /** A blob that the log's node stored. */
-    public record Entry(Digest digest, long size) {
-        public Entry {
-            if (size < 0 || size > Limits.MAX_BLOB_BYTES) {
-                throw new IllegalArgumentException("size=%d, expected 0 to %d".formatted(size, Limits.MAX_BLOB_BYTES));
-            }
-        }
-    }
+    public record Entry(Digest digest, long size) {}
 }

@@ -2,7 +2,6 @@ package io.epochstore.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -123,7 +122,9 @@ class StorageNodeTest {
 
         assertFailure(
                 call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition ^ 1, entries)), ErrorCode.INVALID_REQUEST);
-        assertThatIllegalArgumentException().isThrownBy(() -> new LogPage.Entry(DIGEST, -1));
+        assertFailure(
+                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition, List.of(new LogPage.Entry(DIGEST, -1)))),
+                ErrorCode.INVALID_REQUEST);
     }
 
     @Test

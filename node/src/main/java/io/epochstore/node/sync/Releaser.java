@@ -1,5 +1,6 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.ClusterMap;
@@ -77,7 +78,7 @@ public final class Releaser {
             if (!isPageOfPartition(request)) {
                 responder.accept(view.createFailure(
                         ErrorCode.INVALID_REQUEST,
-                        "expected at most %d entries, all of partition=%d"
+                        "expected at most %d entries, all of partition=%d and of a valid size"
                                 .formatted(PAGE_ENTRIES, request.partition())));
                 return;
             }
@@ -106,7 +107,9 @@ public final class Releaser {
         ClusterMap map = context.view().getMap();
         return request.entries().size() <= PAGE_ENTRIES
                 && request.entries().stream()
-                        .allMatch(entry -> map.getPartition(entry.digest()) == request.partition());
+                        .allMatch(entry -> map.getPartition(entry.digest()) == request.partition()
+                                && entry.size() >= 0
+                                && entry.size() <= Limits.MAX_BLOB_BYTES);
     }
 
     private boolean mayConfirm(ConfirmHeld request) {
