@@ -2,11 +2,11 @@
 
 import collections
 
-from blackbox.checks.record import EpochTimeline, find_last_decisions
+from blackbox.checks.record import DECISION_TYPES, EpochTimeline
 from blackbox.events import NO_RESPONSE, OK, Kind
 
 UNDECIDED_OUTCOMES = (NO_RESPONSE, "OUTCOME_UNKNOWN")
-IN_SERVICE_DECISIONS = ("add", "resume", "cancel")
+IN_SERVICE_DECISIONS = ("add", "resume")
 # By request type, the last decisions about a node after which the request has nothing to change.
 SATISFYING_DECISIONS = {
     "add": IN_SERVICE_DECISIONS,
@@ -60,13 +60,19 @@ def check_refusals(record):
 def check_accepted_requests(record):
     """A request is in the history once, unless earlier decisions had already put all its nodes in that state."""
     history = record.get_final_history()
+    accepted = _find_accepted_requests(record)
     for reason, attempts in _group_attempts(record).items():
-        event = next((event for event in attempts if event.outcome == OK), None)
-        if event is None or event.details["request"].get("dry_run"):
+        if (event := accepted.get(reason)) is None:
             continue
         request, epoch = event.details["request"], event.details["answer"]["epoch"]
         epochs = [entry["epoch"] for entry in history if (entry["reason"], entry["type"]) == (reason, request["type"])]
-        is_kept = epochs == [epoch] or (not epochs and _is_in_effect(request, history[:epoch]))
+        if epochs:
+            is_kept = epochs == [epoch]
+        else:
+            reported_epoch = record.cluster_timeline.get_max_epoch(attempts[0].start - record.clock_error_seconds)
+            is_kept = epoch >= reported_epoch and all(
+                _is_in_effect(request["type"], name, history[:epoch], accepted.values()) for name in request["nodes"]
+            )
         yield event, None if is_kept else f"the history has the accepted request at the epochs {epochs}"
 
 
@@ -91,6 +97,33 @@ def _group_attempts(record):
     return attempts_by_reason
 
 
-def _is_in_effect(request, history):
-    last_types = {name: entry["type"] for name, entry in find_last_decisions(history).items()}
-    return all(last_types.get(name) in SATISFYING_DECISIONS[request["type"]] for name in request["nodes"])
+def _find_accepted_requests(record):
+    """Returns by reason the first successful attempt of each request that is not a dry run."""
+    accepted = {}
+    for event in record.select(Kind.OPERATION):
+        if event.outcome == OK and not event.details["request"].get("dry_run"):
+            accepted.setdefault(event.details["request"]["reason"], event)
+    return accepted
+
+
+def _is_in_effect(request_type, name, history, accepted_events):
+    """A cancelled removal puts its node in service, whereas a cancelled add or resume has work left."""
+    decisions = [entry for entry in history if entry["type"] in DECISION_TYPES and name in entry["nodes"]]
+    requests = [entry for entry in decisions if entry["type"] != "cancel"]
+    if not requests:
+        return False
+    satisfying_types = SATISFYING_DECISIONS[request_type]
+    is_satisfied = requests[-1]["type"] in satisfying_types
+    if decisions[-1]["type"] != "cancel":
+        return is_satisfied
+    if not is_satisfied:
+        return request_type in IN_SERVICE_DECISIONS
+    # The cancel changes nothing if a second operation with the same aim has the node.
+    first_epoch = max((entry["epoch"] for entry in requests if entry["type"] not in satisfying_types), default=0)
+    operation_count = sum(
+        event.details["request"]["type"] in satisfying_types
+        and name in event.details["request"]["nodes"]
+        and first_epoch <= event.details["answer"]["epoch"] < decisions[-1]["epoch"]
+        for event in accepted_events
+    )
+    return operation_count > 1

@@ -10,11 +10,6 @@ from blackbox.events import OK, Kind
 DECISION_TYPES = ("add", "resume", "cancel", "maintenance", "drain", "retire")
 
 
-def find_last_decisions(history):
-    """Returns for each node the last entry of `history` in which an operator changed its state."""
-    return {name: entry for entry in history if entry["type"] in DECISION_TYPES for name in entry["nodes"]}
-
-
 class EpochTimeline:
     """The highest epoch that a set of events had reported by each time."""
 
@@ -62,15 +57,13 @@ class Record:
         return [fault for fault in self._events_by_kind[Kind.FAULT] if fault.start <= end and start <= fault.end]
 
     def exclude_retired_targets(self, events):
-        """Drops the requests to a node that end after the request which retired it began, since that node exits."""
-        request_times = {}
-        for event in self.select(Kind.OPERATION):
-            request_times.setdefault(event.details["request"]["reason"], event.start)
-        retire_times = {
-            name: request_times.get(entry["reason"], -math.inf)
-            for name, entry in find_last_decisions(self.get_final_history()).items()
-            if entry["type"] == "retire"
-        }
+        """Drops the requests to a node that end after its retirement may have been committed, since it then exits."""
+        fresh = [event for event in self.select(Kind.STATUS) if event.details["stale"] is False]
+        retire_times = {}
+        for entry in self.get_final_history():
+            if entry["type"] == "retire_done":
+                last_time = max((event.start for event in fresh if event.epoch < entry["epoch"]), default=-math.inf)
+                retire_times.update(dict.fromkeys(entry["nodes"], last_time - self.clock_error_seconds))
         return [event for event in events if event.end < retire_times.get(event.target, math.inf)]
 
     def get_final_history(self):

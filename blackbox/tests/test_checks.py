@@ -29,9 +29,18 @@ def create_history(start, *reasons, first_epoch=1, nodes=(), entry_type="drain")
     return create_event(Kind.FINAL_HISTORY, start, entries=entries, after_epoch=0, stale=False)
 
 
-def create_operation(start, outcome, is_unsafe=False, operation_id=1, **fields):
+def create_decisions(*entry_types):
+    """Returns a history of decisions about node-2. The reason of each is its epoch."""
+    entries = [
+        {"epoch": epoch, "type": entry_type, "reason": str(epoch), "nodes": ["node-2"]}
+        for epoch, entry_type in enumerate(entry_types, 1)
+    ]
+    return create_event(Kind.FINAL_HISTORY, 5, entries=entries, after_epoch=0, stale=False)
+
+
+def create_operation(start, outcome, is_unsafe=False, operation_id=1, epoch=1, **fields):
     request = {"type": "drain", "nodes": ["node-2"], "reason": "r", **fields}
-    answer = {"id": operation_id, "epoch": 1}
+    answer = {"id": operation_id, "epoch": epoch}
     return create_event(Kind.OPERATION, start, outcome, "ledger-1", request=request, is_unsafe=is_unsafe, answer=answer)
 
 
@@ -117,6 +126,22 @@ class CheckTest(unittest.TestCase):
         kept, broken = ([create_history(5, "x", nodes=[name])] for name in ("node-2", "node-3"))
         self.assert_distinguishes("accepted-in-history", [create_operation(0, OK)], kept, broken)
 
+    def test_only_a_cancelled_removal_leaves_a_resume_nothing_to_change(self):
+        kept, broken = ([create_decisions(entry_type, "cancel")] for entry_type in ("drain", "resume"))
+        self.assert_distinguishes(
+            "accepted-in-history", [create_operation(0, OK, epoch=2, type="resume")], kept, broken
+        )
+
+    def test_second_operation_outlasts_a_cancel(self):
+        common = [create_decisions("drain", "cancel"), create_operation(0, OK, reason="1")]
+        common.append(create_operation(2, OK, epoch=2))
+        self.assert_distinguishes("accepted-in-history", common, [create_operation(1, OK, reason="repeat")], [])
+
+    def test_request_without_an_epoch_is_judged_at_a_current_epoch(self):
+        common = [create_decisions("drain", "resume"), create_operation(2, OK)]
+        kept, broken = ([create_event(Kind.READ, 0, epoch=epoch)] for epoch in (1, 2))
+        self.assert_distinguishes("accepted-in-history", common, kept, broken)
+
     def test_repeat_returns_the_first_operation(self):
         kept, broken = ([create_operation(2, OK, operation_id=operation_id)] for operation_id in (1, 2))
         self.assert_distinguishes("idempotency", [create_operation(0, OK)], kept, broken)
@@ -129,7 +154,14 @@ class CheckTest(unittest.TestCase):
 
     def test_only_a_retired_node_may_stay_down(self):
         common = [WRITE, create_event(Kind.READ, 2, NO_RESPONSE)]
-        kept, broken = ([create_history(5, "r", nodes=["node-1"], entry_type=name)] for name in ("retire", "drain"))
+        entry_types = ("retire_done", "retire")
+        kept, broken = ([create_history(5, "r", nodes=["node-1"], entry_type=name)] for name in entry_types)
+        self.assert_distinguishes("read-availability", common, kept, broken)
+
+    def test_retiring_node_serves_until_it_is_retired(self):
+        history = create_history(9, "r", first_epoch=2, nodes=["node-1"], entry_type="retire_done")
+        common = [WRITE, history, create_event(Kind.STATUS, 5, target="ledger-1", epoch=1, stale=False)]
+        kept, broken = ([create_event(Kind.READ, start, NO_RESPONSE)] for start in (6, 2))
         self.assert_distinguishes("read-availability", common, kept, broken)
 
     def test_minority_refuses_writes(self):
