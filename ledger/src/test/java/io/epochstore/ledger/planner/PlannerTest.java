@@ -114,6 +114,20 @@ class PlannerTest {
         assertThat(fixture.listMembers()).isEqualTo(expectedMembers);
     }
 
+    /** The drain changes the racks' shares, so other slots move too, and need not move back. */
+    @Test
+    void resumeAfterTheDrainOfOneNodeReturnsItsPartitions() {
+        LedgerFixture fixture = LedgerFixture.createCluster(12, 4);
+        List<Boolean> expectedMemberships =
+                fixture.listMembers().stream().map(ids -> ids.contains(1)).toList();
+
+        fixture.runOperation(OperationType.DRAIN, "node-1");
+        fixture.runOperation(OperationType.RESUME, "node-1");
+
+        assertThat(fixture.listMembers()).map(ids -> ids.contains(1)).isEqualTo(expectedMemberships);
+        assertDistinct(fixture, NodeProfile::rack);
+    }
+
     @Test
     void drainFinishesWhileAPeerIsInMaintenance() {
         LedgerFixture fixture = LedgerFixture.createCluster(12, 4);
@@ -139,6 +153,8 @@ class PlannerTest {
 
         fixture.runUntilIdle();
         assertThat(fixture.describeOperation(drain).state()).isEqualTo(OperationState.DONE);
+        assertThat(fixture.getLoad("node-1")).isZero();
+        assertThat(fixture.getLoad("node-2")).isLessThanOrEqualTo(oldLoad);
     }
 
     @Test
