@@ -1,9 +1,9 @@
 package io.epochstore.launcher;
 
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.ClusterStatus;
-import io.epochstore.launcher.admin.OperationType;
 import io.epochstore.launcher.credentials.CredentialsDirectory;
 import io.epochstore.launcher.credentials.TrustedCertificates;
 import io.epochstore.net.security.Role;

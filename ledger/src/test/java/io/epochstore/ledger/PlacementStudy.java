@@ -1,10 +1,10 @@
 package io.epochstore.ledger;
 
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.state.OperationType;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

@@ -3,7 +3,7 @@ package io.epochstore.simulator;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
-import io.epochstore.ledger.state.OperationType;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.check.SavedBlob;
 import io.epochstore.simulator.cluster.Cluster;

@@ -4,10 +4,10 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.Polling;
 import io.epochstore.launcher.ProcessEntry;
-import io.epochstore.launcher.admin.OperationType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.epochstore.bench.event;
 
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.workload.Action;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.Polling;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.AdminException;
 import io.epochstore.launcher.admin.Operation;
 import io.epochstore.launcher.admin.OperationRequest;
-import io.epochstore.launcher.admin.OperationType;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

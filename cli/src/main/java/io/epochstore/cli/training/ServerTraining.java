@@ -2,11 +2,11 @@ package io.epochstore.cli.training;
 
 import io.epochstore.cli.Main;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.launcher.PrivateFiles;
 import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.OperationType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.epochstore.launcher.admin;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.Polling;
 import java.net.URI;

@@ -1,5 +1,6 @@
 package io.epochstore.launcher.admin;
 
+import io.epochstore.core.map.OperationType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

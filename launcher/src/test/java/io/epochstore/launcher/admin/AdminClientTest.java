@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.core.map.OperationType;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

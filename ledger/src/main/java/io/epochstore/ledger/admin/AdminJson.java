@@ -1,11 +1,11 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.Json;
 import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.state.OperationType;
 import java.util.Locale;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;

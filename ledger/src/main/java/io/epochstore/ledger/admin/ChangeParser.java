@@ -1,11 +1,11 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.ledger.raft.MemberAddress;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationType;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.net.security.Role;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.map.OperationType;
 import java.util.List;
 
 /**

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
 import java.util.ArrayList;
 import java.util.Collection;

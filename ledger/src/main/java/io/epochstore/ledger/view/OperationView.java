@@ -1,9 +1,9 @@
 package io.epochstore.ledger.view;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.state.OperationType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

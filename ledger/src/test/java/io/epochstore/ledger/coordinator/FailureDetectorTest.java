@@ -3,7 +3,7 @@ package io.epochstore.ledger.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.NodeHealth;
-import io.epochstore.ledger.state.OperationType;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.state.PartitionRecord;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,17 +1,18 @@
 package io.epochstore.ledger.state;
 
-import static io.epochstore.ledger.state.OperationType.ADD;
-import static io.epochstore.ledger.state.OperationType.DECLARE_LOSS;
-import static io.epochstore.ledger.state.OperationType.DRAIN;
-import static io.epochstore.ledger.state.OperationType.MAINTENANCE;
-import static io.epochstore.ledger.state.OperationType.RESUME;
-import static io.epochstore.ledger.state.OperationType.RETIRE;
+import static io.epochstore.core.map.OperationType.ADD;
+import static io.epochstore.core.map.OperationType.DECLARE_LOSS;
+import static io.epochstore.core.map.OperationType.DRAIN;
+import static io.epochstore.core.map.OperationType.MAINTENANCE;
+import static io.epochstore.core.map.OperationType.RESUME;
+import static io.epochstore.core.map.OperationType.RETIRE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import java.util.TreeMap;

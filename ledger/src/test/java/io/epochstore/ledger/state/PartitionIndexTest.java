@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import java.util.Set;

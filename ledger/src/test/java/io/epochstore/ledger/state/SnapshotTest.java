@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.ArrayDeque;
 import java.util.Arrays;

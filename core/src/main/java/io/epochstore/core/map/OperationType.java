@@ -1,4 +1,4 @@
-package io.epochstore.ledger.state;
+package io.epochstore.core.map;
 
 import java.util.Locale;
 
