@@ -7,6 +7,8 @@ import io.epochstore.cli.admin.NodeCommand;
 import io.epochstore.cli.admin.OperationCommand;
 import io.epochstore.cli.admin.SettingsCommand;
 import io.epochstore.cli.admin.StatusCommand;
+import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
 import io.epochstore.cli.data.GetCommand;
 import io.epochstore.cli.data.PutCommand;
@@ -51,7 +53,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        int exitCode = createCommandLine(arguments).execute(arguments);
+        // A PrintStream hides its errors, and the output of put is the only record of the digests.
+        if (exitCode == 0 && System.out.checkError()) {
+            Output.printProgress("epochstore: cannot write the result to stdout");
+            exitCode = ExitCode.ERROR.getValue();
+        }
+        System.exit(exitCode);
     }
 
     /** Returns a parser for {@code arguments}. It has only the command that they name, which shortens the start. */

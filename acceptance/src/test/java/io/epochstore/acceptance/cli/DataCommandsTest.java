@@ -8,6 +8,7 @@ import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.core.Digest;
 import io.epochstore.example.StoreAndFetch;
 import io.epochstore.launcher.ClusterManifest;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -51,6 +52,13 @@ class DataCommandsTest {
                         .path("holders")
                         .size())
                 .isBetween(2, 3);
+    }
+
+    @Test
+    void putFailsIfItCannotPrintTheDigest() throws IOException {
+        ProcessBuilder put = FIXTURE.createCli("put", writeRandomFile("unreported", 100));
+
+        Commands.runProcess(put.redirectOutput(new File("/dev/full"))).assertFailure(1, "stdout");
     }
 
     @Test
