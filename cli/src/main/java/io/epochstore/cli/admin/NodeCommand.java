@@ -5,7 +5,6 @@ import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
-import io.epochstore.cli.common.Table;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
@@ -14,8 +13,6 @@ import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.NodeStatus;
 import io.epochstore.launcher.admin.Operation;
 import io.epochstore.launcher.admin.OperationRequest;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +20,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 
 /** Lists the storage nodes and changes their states. */
 @Command(name = "node", description = "List, add, drain, patch and retire storage nodes.")
 public final class NodeCommand {
-    /** Shorter names first, which puts node-9 before node-10. */
-    private static final Comparator<JsonNode> NAME_ORDER = Comparator.comparing(
-            node -> node.path("name").asString(),
-            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
-
     @Mixin
     final Connection connection = new Connection();
 
@@ -66,9 +57,11 @@ public final class NodeCommand {
     void listNodes(@Mixin NodeSelection selection) {
         JsonNode document = connection.callAdmin(client -> {
             JsonNode allNodes = client.getDocument("/v1/nodes");
-            return selection.isEmpty() ? allNodes : retainNodes(allNodes, selection.resolveNames(client, _ -> true));
+            return selection.isEmpty()
+                    ? allNodes
+                    : NodeTable.retainNodes(allNodes, selection.resolveNames(client, _ -> true));
         });
-        output.printResult(document, () -> formatNodes(document.path("nodes")));
+        output.printResult(document, () -> NodeTable.formatNodes(document.path("nodes")));
     }
 
     @Command(name = "add", description = "Admit PENDING nodes and rebalance.")
@@ -188,50 +181,5 @@ public final class NodeCommand {
                                 preview.path("partitions_left").asLong(0)),
                         Formats.formatBytes(preview.path("bytes_left").asLong(0)),
                         OperationText.formatBlockers(preview));
-    }
-
-    private static JsonNode retainNodes(JsonNode document, List<String> names) {
-        List<String> knownNames = document.path("nodes")
-                .valueStream()
-                .map(node -> node.path("name").asString())
-                .toList();
-        List<String> unknownNames =
-                names.stream().filter(name -> !knownNames.contains(name)).toList();
-        if (!unknownNames.isEmpty()) {
-            throw new CommandException(ExitCode.ERROR, "UNKNOWN_NODE", "unknown nodes " + unknownNames);
-        }
-        ((ArrayNode) document.path("nodes"))
-                .removeIf(node -> !names.contains(node.path("name").asString()));
-        return document;
-    }
-
-    private static String formatNodes(JsonNode nodes) {
-        Table table = new Table(
-                "NAME", "RACK", "HOST", "STATE", "HEALTH", "EPOCH", "PARTITIONS", "BLOBS", "USED", "FREE", "NOTES");
-        for (JsonNode node : nodes.valueStream().sorted(NAME_ORDER).toList()) {
-            List<String> notes = new ArrayList<>();
-            if (node.path("safe_to_stop").asBoolean(false)) {
-                notes.add("safe to stop");
-            }
-            if (node.path("suspected").asBoolean(false)) {
-                notes.add("suspected by " + Formats.formatNames(node.path("suspected_by")));
-            }
-            if (!node.path("disk_healthy").asBoolean(true)) {
-                notes.add("disk unhealthy");
-            }
-            table.addRow(
-                    node.path("name"),
-                    node.path("rack"),
-                    node.path("host"),
-                    node.path("state"),
-                    node.path("health"),
-                    node.path("last_heartbeat_epoch"),
-                    node.path("partition_count"),
-                    Formats.formatCount(node.path("blob_count").asLong(0)),
-                    Formats.formatBytes(node.path("used_bytes").asLong(0)),
-                    Formats.formatBytes(node.path("free_bytes").asLong(0)),
-                    String.join("; ", notes));
-        }
-        return table.formatRows();
     }
 }

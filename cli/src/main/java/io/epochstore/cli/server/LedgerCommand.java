@@ -1,6 +1,5 @@
 package io.epochstore.cli.server;
 
-import io.epochstore.cli.common.Output;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
@@ -32,30 +31,15 @@ import picocli.CommandLine.ParentCommand;
             BackupCommand.class,
             LedgerCommand.RecoverCommand.class
         })
-public final class LedgerCommand implements Callable<Integer> {
-    @Mixin
-    final ConfigOption config = new ConfigOption();
-
-    /** Declares the options. {@link ConfigOption} reads their values. */
+public final class LedgerCommand extends ProcessCommand {
     @Mixin
     final LedgerSettings declaredSettings = new LedgerSettings();
-
-    @Option(names = "--check", description = "Check and print the configuration, and start nothing.")
-    boolean isCheck;
-
-    @Mixin
-    final Output output = new Output();
 
     @Override
     public Integer call() throws InterruptedException {
         LedgerSettings settings = config.loadLedgerSettings();
         LedgerConfig member = settings.toConfig();
-        if (isCheck) {
-            ProcessSettings.printSettings(output, List.of(settings));
-            return 0;
-        }
-        settings.configureLogging(output);
-        return new Supervisor().runServers(Map.of(settings.getName(), () -> {
+        return runServers(List.of(settings), Map.of(settings.getName(), () -> {
             LedgerProcess process = LedgerProcess.start(member);
             return new Supervisor.Server(settings.getName(), process, process::awaitTermination);
         }));

@@ -2,7 +2,6 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
-import io.epochstore.cli.common.Output;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.util.HashSet;
@@ -14,7 +13,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Runs storage nodes in the foreground. */
 @Command(
@@ -24,19 +22,9 @@ import picocli.CommandLine.Option;
             "A --config file with [NAME] sections runs one node for each, in one JVM."
         },
         sortOptions = false)
-public final class ServerCommand implements Callable<Integer> {
-    @Mixin
-    final ConfigOption config = new ConfigOption();
-
-    /** Declares the options. {@link ConfigOption} reads their values. */
+public final class ServerCommand extends ProcessCommand {
     @Mixin
     final NodeSettings declaredSettings = new NodeSettings();
-
-    @Option(names = "--check", description = "Check and print the configuration, and start nothing.")
-    boolean isCheck;
-
-    @Mixin
-    final Output output = new Output();
 
     @Override
     public Integer call() throws InterruptedException {
@@ -51,17 +39,12 @@ public final class ServerCommand implements Callable<Integer> {
                         .flatMap(node -> Stream.of(node.httpPort(), node.rpcPort())
                                 .filter(port -> port != 0)
                                 .map(port -> node.listenHost() + ":" + port)));
-        if (isCheck) {
-            ProcessSettings.printSettings(output, settings);
-            return 0;
-        }
-        settings.getFirst().configureLogging(output);
         Map<String, Callable<Supervisor.Server>> starters = new LinkedHashMap<>();
         nodes.forEach(node -> starters.put(node.name(), () -> {
             NodeProcess process = NodeProcess.start(node);
             return new Supervisor.Server(node.name(), process, process::awaitTermination);
         }));
-        return new Supervisor().runServers(starters);
+        return runServers(settings, starters);
     }
 
     private static void checkDistinct(String key, Stream<?> values) {
