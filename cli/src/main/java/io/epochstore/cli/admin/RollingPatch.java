@@ -103,7 +103,7 @@ final class RollingPatch {
         }
         enterMaintenance(client, batch);
         Map<String, Long> oldIncarnations =
-                client.listNodes().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::incarnation));
+                client.listFreshNodes().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::incarnation));
 
         List<PatchTarget> succeededTargets = runScripts(batch);
         if (!succeededTargets.isEmpty()) {
