@@ -67,6 +67,19 @@ class ExistenceCheckTest {
         assertThat(cluster.listHolders(digest)).containsExactly(1, 2, 3, 4, 5);
     }
 
+    /** This is why an existence check during an outage can put an old blob on a substitute. */
+    @Test
+    void copiesToTheThirdMemberIfOneOfTwoHoldersIsSilent() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2);
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2);
+
+        cluster.getLoop(1).pause();
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2, 3);
+    }
+
     @Test
     void decidesPromptlyWithAPausedMember() {
         Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2, 3);
