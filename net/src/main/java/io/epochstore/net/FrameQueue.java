@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoded frames of one connection that the channel has not taken yet.
  *
- * <p>Small frames share a direct buffer. Bulk content stays in its array, and is copied in pieces when the socket has room,
+ * <p>Small frames share a direct buffer. Bulk content in a direct buffer is sent from there. Content in an array is copied in pieces when the socket has room,
  * so that the piece is still in the CPU's cache when the kernel reads it, and no buffer is too large for Netty's pool.
  */
 final class FrameQueue {
@@ -22,7 +22,7 @@ final class FrameQueue {
 
     private static final int PIECE_BYTES = 256 << 10;
 
-    /** Full shared buffers, which are direct, and the parts of bulk frames, which are not. All precede {@link #shared}. */
+    /** Full shared buffers and the parts of bulk frames. All precede {@link #shared}. */
     private final Deque<ByteBuf> parts = new ArrayDeque<>();
 
     private @Nullable ByteBuf shared;
@@ -63,8 +63,9 @@ final class FrameQueue {
         if (parts.getFirst().isDirect()) {
             return parts.removeFirst();
         }
-        ByteBuf piece = ByteBufAllocator.DEFAULT.directBuffer(PIECE_BYTES, PIECE_BYTES);
-        while (piece.isWritable() && !parts.isEmpty() && !parts.getFirst().isDirect()) {
+        int pieceBytes = computePieceBytes();
+        ByteBuf piece = ByteBufAllocator.DEFAULT.directBuffer(pieceBytes, pieceBytes);
+        while (piece.isWritable()) {
             ByteBuf part = parts.getFirst();
             piece.writeBytes(part, Math.min(part.readableBytes(), piece.writableBytes()));
             if (!part.isReadable()) {
@@ -72,6 +73,18 @@ final class FrameQueue {
             }
         }
         return piece;
+    }
+
+    /** Returns how many bytes of the leading heap parts go into one piece. */
+    private int computePieceBytes() {
+        int byteCount = 0;
+        for (ByteBuf part : parts) {
+            if (part.isDirect() || byteCount >= PIECE_BYTES) {
+                break;
+            }
+            byteCount += part.readableBytes();
+        }
+        return Math.min(byteCount, PIECE_BYTES);
     }
 
     /** Drops everything, and returns the number of bytes dropped. */

@@ -254,10 +254,14 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
                 scheduleFlush();
                 return;
             }
-            ByteBuf buffer = output.removeBuffer();
-            int byteCount = buffer.readableBytes();
-            flushedBytes += byteCount;
-            context.writeAndFlush(buffer).addListener(_ -> loop.runGuarded(() -> addUnsentBytes(-byteCount)));
+            // The head of a frame leaves in one system call with the direct buffer that holds its content.
+            do {
+                ByteBuf buffer = output.removeBuffer();
+                int byteCount = buffer.readableBytes();
+                flushedBytes += byteCount;
+                context.write(buffer).addListener(_ -> loop.runGuarded(() -> addUnsentBytes(-byteCount)));
+            } while (!output.isEmpty() && context.channel().isWritable());
+            context.flush();
         }
     }
 

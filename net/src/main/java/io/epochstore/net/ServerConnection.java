@@ -190,7 +190,9 @@ final class ServerConnection extends FramedConnection {
     }
 
     private void writeResponse(long requestId, Response response) {
-        if (!writeFrame(requestId, Response.CODEC, response, Limits.MAX_RESPONSE_FRAME_BYTES)) {
+        boolean isQueued = writeFrame(requestId, Response.CODEC, response, Limits.MAX_RESPONSE_FRAME_BYTES);
+        response.release();
+        if (!isQueued) {
             String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
             writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
         }

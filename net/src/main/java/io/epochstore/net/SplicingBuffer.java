@@ -11,13 +11,13 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An encoding target that keeps a reference to each large array instead of copying it. */
+/** An encoding target that keeps a reference to each large array or buffer instead of copying it. */
 final class SplicingBuffer extends UnpooledHeapByteBuf {
     private static final int INITIAL_CAPACITY = 256;
     private static final int MIN_SPLICED_BYTES = 1024;
 
     /** {@code bytes} belong before the buffer's byte at {@code index}. */
-    private record Splice(int index, byte[] bytes) {}
+    private record Splice(int index, ByteBuf bytes) {}
 
     private final List<Splice> splices = new ArrayList<>();
     private long splicedByteCount;
@@ -29,7 +29,7 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
     /** Whether {@code message} has enough blob content to be worth a buffer of this type. */
     static boolean hasBulkContent(Object message) {
         return switch (message) {
-            case Response.Content content -> content.bytes().length > Limits.MAX_INLINE_BYTES;
+            case Response.Content content -> content.payload().getLength() > Limits.MAX_INLINE_BYTES;
             case BlobRequest.Write write -> write.getLane() == Lane.BULK;
             case BlobRequest.Forward forward -> hasBulkContent(forward.write());
             case Response.Blobs _ -> true;
@@ -39,11 +39,17 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
 
     @Override
     public ByteBuf writeBytes(byte[] bytes) {
-        if (bytes.length < MIN_SPLICED_BYTES) {
-            return super.writeBytes(bytes);
-        }
+        return bytes.length < MIN_SPLICED_BYTES ? super.writeBytes(bytes) : addSplice(Unpooled.wrappedBuffer(bytes));
+    }
+
+    @Override
+    public ByteBuf writeBytes(ByteBuf source, int sourceIndex, int length) {
+        return addSplice(source.slice(sourceIndex, length));
+    }
+
+    private ByteBuf addSplice(ByteBuf bytes) {
         splices.add(new Splice(writerIndex(), bytes));
-        splicedByteCount += bytes.length;
+        splicedByteCount += bytes.readableBytes();
         return this;
     }
 
@@ -51,13 +57,13 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
         return writerIndex() + splicedByteCount;
     }
 
-    /** Returns all that was written, in order, as heap buffers. */
+    /** Returns all that was written, in order. The caller must release the parts. */
     List<ByteBuf> listParts() {
         List<ByteBuf> parts = new ArrayList<>(2 * splices.size() + 1);
         int startIndex = 0;
         for (Splice splice : splices) {
             parts.add(Unpooled.wrappedBuffer(array(), startIndex, splice.index - startIndex));
-            parts.add(Unpooled.wrappedBuffer(splice.bytes));
+            parts.add(splice.bytes.retain());
             startIndex = splice.index;
         }
         if (startIndex < writerIndex()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ class FrameQueueTest {
                 Response.DONE,
                 new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES)),
                 new Response.Content(1, 2, createContent(100)),
+                new Response.Content(1, 2, new Payload(createDirectBuffer(Limits.CHUNK_BYTES))),
                 new Response.Blobs(List.of(createBlob(5000), createBlob(0), createBlob(300_000), createBlob(7))),
                 new Response.Content(1, 2, createContent(Limits.MAX_INLINE_BYTES + 1)));
         ByteBuf expected = Unpooled.buffer();
@@ -47,6 +49,24 @@ class FrameQueueTest {
         assertThat(queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES))
                 .isEqualTo(FrameQueue.TOO_LARGE);
         assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void holdsThePayloadsBufferOnlyWhileItsFrameIsQueued() {
+        ByteBuf buffer = createDirectBuffer(Limits.CHUNK_BYTES);
+        Response response = new Response.Content(1, 2, new Payload(buffer));
+
+        queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES);
+        queue.addFrame(8, Response.CODEC, response, Integer.MAX_VALUE);
+        response.release();
+        assertThat(buffer.refCnt()).isOne();
+
+        queue.clear();
+        assertThat(buffer.refCnt()).isZero();
+    }
+
+    private static ByteBuf createDirectBuffer(int size) {
+        return Unpooled.directBuffer(size).writeBytes(createContent(size));
     }
 
     private static Response.Blob createBlob(int size) {

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
@@ -27,11 +28,11 @@ final class BlobReader {
     /**
      * What a read on the pool returns.
      *
-     * @param bytes null if the copy failed verification
+     * @param payload null if the copy failed verification
      * @param openedSegment the segment file that the read had to open
      */
     private record Outcome(
-            byte @Nullable [] bytes, @Nullable DiskFile openedSegment) {}
+            @Nullable Payload payload, @Nullable DiskFile openedSegment) {}
 
     private final StoreContext context;
     private final SegmentHandles handles;
@@ -54,7 +55,7 @@ final class BlobReader {
         int length = Math.clamp(copy.size() - offset, 0, maxLength);
         byte[] bytes = length == 0 ? new byte[0] : readInline(copy, (int) offset, length);
         if (bytes != null) {
-            callback.accept(new ReadResult.Found(copy.size(), bytes));
+            callback.accept(new ReadResult.Found(copy.size(), new Payload(bytes)));
         } else if (queuedBytes >= context.options().maxQueuedBytes()
                 || context.tasks().isClosing()) {
             callback.accept(ReadResult.Miss.OVERLOADED);
@@ -100,8 +101,8 @@ final class BlobReader {
         if (outcome.openedSegment() != null) {
             handles.adoptFile(copy.segmentId(), outcome.openedSegment());
         }
-        if (outcome.bytes() != null) {
-            callback.accept(new ReadResult.Found(copy.size(), outcome.bytes()));
+        if (outcome.payload() != null) {
+            callback.accept(new ReadResult.Found(copy.size(), outcome.payload()));
         } else if (context.reportDamage(copy)) {
             callback.accept(ReadResult.Miss.DAMAGED);
         } else {
@@ -116,15 +117,26 @@ final class BlobReader {
         } catch (NoSuchFileException e) {
             return new Outcome(null, null);
         }
-        byte[] bytes = readRange(file, copy, offset, length);
+        Payload payload = readRange(file, copy, offset, length);
         if (copy.hasOwnFile()) {
             file.close();
-            return new Outcome(bytes, null);
+            return new Outcome(payload, null);
         }
-        return new Outcome(bytes, file);
+        return new Outcome(payload, file);
     }
 
-    private byte @Nullable [] readRange(DiskFile file, Copy copy, long offset, int length) {
+    private @Nullable Payload readRange(DiskFile file, Copy copy, long offset, int length) {
+        int chunkIndex = (int) (offset / Limits.CHUNK_BYTES);
+        if (length > Limits.MAX_INLINE_BYTES
+                && offset % Limits.CHUNK_BYTES == 0
+                && length == RecordFormat.getChunkLength(copy.size(), chunkIndex)) {
+            return context.format().readChunkToBuffer(file, copy, chunkIndex);
+        }
+        byte[] bytes = copyRange(file, copy, offset, length);
+        return bytes == null ? null : new Payload(bytes);
+    }
+
+    private byte @Nullable [] copyRange(DiskFile file, Copy copy, long offset, int length) {
         ByteBuffer range = null;
         for (long next = offset; next < offset + length; ) {
             RecordFormat.Content chunk = context.format().readChunk(file, copy, (int) (next / Limits.CHUNK_BYTES));

@@ -1,9 +1,18 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Payload;
+
 /** The outcome of a read from a {@link BlobStore}. */
 public sealed interface ReadResult {
-    /** The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end. */
-    record Found(long size, byte[] bytes) implements ReadResult {}
+    /**
+     * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end. The
+     * receiver owns {@code payload}.
+     */
+    record Found(long size, Payload payload) implements ReadResult {
+        public byte[] bytes() {
+            return payload.toArray();
+        }
+    }
 
     /** Why there are no bytes. */
     enum Miss implements ReadResult {

@@ -2,10 +2,16 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.RecordFormat;
+import java.io.File;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -14,6 +20,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The store on a real disk, with real threads. */
 final class LocalStoreTest {
@@ -48,6 +56,40 @@ final class LocalStoreTest {
             LogPosition cursor = fixture.awaitResult(callback -> callback.accept(fixture.store.getCursor(3, 1)));
             assertThat(cursor).isEqualTo(CURSOR);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1048576, false", "1048576, true", "2097152, false", "2097152, true"})
+    void readOfAWholeChunkReportsAChangedOrTruncatedFile(int size, boolean isTruncated) throws Exception {
+        TestBlob blob = TestBlob.createRandom(new SplittableRandom(1), size);
+        int offset = size - Limits.CHUNK_BYTES;
+        try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
+            assertThat(writeBlobs(fixture, List.of(blob))).containsOnly(WriteResult.OK);
+            assertThat(((ReadResult.Found) readChunk(fixture, blob, offset)).bytes())
+                    .isEqualTo(Arrays.copyOfRange(blob.content(), offset, size));
+
+            try (RandomAccessFile file = new RandomAccessFile(findLargestFile(), "rw")) {
+                long lastPosition = RecordFormat.countDiskBytes(size) - 1;
+                if (isTruncated) {
+                    file.setLength(lastPosition);
+                } else {
+                    file.seek(lastPosition);
+                    file.write(~blob.content()[size - 1]);
+                }
+            }
+
+            assertThat(readChunk(fixture, blob, offset)).isEqualTo(ReadResult.Miss.DAMAGED);
+            assertThat(fixture.getStatus().damagedBlobCount()).isOne();
+        }
+    }
+
+    private File findLargestFile() {
+        return Collections.max(List.of(directory.toFile().listFiles()), Comparator.comparingLong(File::length));
+    }
+
+    private static ReadResult readChunk(RealStoreFixture fixture, TestBlob blob, int offset) {
+        return fixture.awaitResult(
+                callback -> fixture.store.readBlob(blob.digest(), offset, Limits.CHUNK_BYTES, callback));
     }
 
     private static List<WriteResult> writeBlobs(RealStoreFixture fixture, List<TestBlob> blobs) {

@@ -1,6 +1,7 @@
 package io.epochstore.core.codec;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.netty.buffer.ByteBuf;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -18,7 +19,7 @@ import java.util.function.Function;
  * Derives a {@link Codec} from a type's declaration, so that each format is written down once.
  *
  * <p>A record is its components in order; a {@code @Nullable} component starts with a presence byte. A sealed interface
- * is a {@link Tag} and the record. Integers and enum ordinals are unsigned LEB128. Strings, byte arrays, lists and
+ * is a {@link Tag} and the record. Integers and enum ordinals are unsigned LEB128. Strings, byte arrays, payloads, lists and
  * sorted maps start with their length. Reordering components or enum constants therefore changes the format.
  */
 public final class Codecs {
@@ -69,6 +70,8 @@ public final class Codecs {
 
     private static Codec<?> deriveComposite(Type type) {
         return switch (type) {
+            case Class<?> payloadType
+            when payloadType == Payload.class -> create(Codecs::writePayload, input -> new Payload(readBytes(input)));
             case Class<?> recordType when recordType.isRecord() -> new RecordCodec(recordType);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
             case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType);
@@ -144,6 +147,11 @@ public final class Codecs {
     private static void writeBytes(ByteBuf output, byte[] bytes) {
         writeVarLong(output, bytes.length);
         output.writeBytes(bytes);
+    }
+
+    private static void writePayload(ByteBuf output, Payload payload) {
+        writeVarLong(output, payload.getLength());
+        payload.writeTo(output);
     }
 
     private static byte[] readBytes(ByteBuf input) {

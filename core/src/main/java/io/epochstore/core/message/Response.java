@@ -2,6 +2,7 @@ package io.epochstore.core.message;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
+import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
@@ -13,6 +14,9 @@ public sealed interface Response {
     Codec<Response> CODEC = Codecs.derive(Response.class);
 
     Done DONE = new Done();
+
+    /** Releases the payloads. The server calls it once it has encoded the response. */
+    default void release() {}
 
     /** The request was refused, or did not get an answer. */
     @Tag(1)
@@ -49,7 +53,20 @@ public sealed interface Response {
 
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
-    record Content(long epoch, long size, byte[] bytes) implements Response {}
+    record Content(long epoch, long size, Payload payload) implements Response {
+        public Content(long epoch, long size, byte[] bytes) {
+            this(epoch, size, new Payload(bytes));
+        }
+
+        public byte[] bytes() {
+            return payload.toArray();
+        }
+
+        @Override
+        public void release() {
+            payload.release();
+        }
+    }
 
     /** The node had no copy at {@code epoch}, which is at least the request's. */
     @Tag(11)
@@ -77,10 +94,23 @@ public sealed interface Response {
 
     /** The requested blobs of which the node has an intact copy, in request order. */
     @Tag(21)
-    record Blobs(List<Blob> blobs) implements Response {}
+    record Blobs(List<Blob> blobs) implements Response {
+        @Override
+        public void release() {
+            blobs.forEach(blob -> blob.payload().release());
+        }
+    }
 
     /** A whole blob. */
-    record Blob(Digest digest, byte[] content) {}
+    record Blob(Digest digest, Payload payload) {
+        public Blob(Digest digest, byte[] content) {
+            this(digest, new Payload(content));
+        }
+
+        public byte[] content() {
+            return payload.toArray();
+        }
+    }
 
     /** The registration was committed in the epoch {@code incarnation}. */
     @Tag(30)

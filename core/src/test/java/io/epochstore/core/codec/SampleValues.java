@@ -1,5 +1,6 @@
 package io.epochstore.core.codec;
 
+import io.epochstore.core.Payload;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -58,6 +59,7 @@ final class SampleValues {
             case "String" -> "é" + number;
             case "UUID" -> new UUID(number, ~number);
             case "byte[]" -> Long.toHexString(number).getBytes(StandardCharsets.UTF_8);
+            case "Payload" -> new Payload(Long.toHexString(number).getBytes(StandardCharsets.UTF_8));
             default -> throw new IllegalArgumentException("no sample for type=" + type);
         };
     }

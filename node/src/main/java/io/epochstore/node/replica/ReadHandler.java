@@ -2,6 +2,7 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
@@ -120,13 +121,13 @@ public final class ReadHandler {
         @Override
         public void accept(ReadResult result) {
             switch (result) {
-                case ReadResult.Found(long size, byte[] bytes) -> {
+                case ReadResult.Found(long size, Payload payload) -> {
                     long latencyNanos = context.loop().readNanos() - startNanos;
-                    meter.recordRequest(bytes.length, latencyNanos);
-                    if (bytes.length <= Limits.MAX_INLINE_BYTES) {
+                    meter.recordRequest(payload.getLength(), latencyNanos);
+                    if (payload.getLength() <= Limits.MAX_INLINE_BYTES) {
                         latencyListener.accept(latencyNanos);
                     }
-                    responder.accept(new Content(context.view().getReportedEpoch(), size, bytes));
+                    responder.accept(new Content(context.view().getReportedEpoch(), size, payload));
                 }
                 case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
                 case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "failed its checksum");

@@ -18,6 +18,7 @@ import io.epochstore.node.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.store.ReadResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,11 +128,14 @@ public final class LogServer {
         List<Blob> blobs = new ArrayList<>(results.length);
         for (int index = 0; index < results.length; index++) {
             if (results[index] instanceof ReadResult.Found found) {
-                blobs.add(new Blob(digests.get(index), found.bytes()));
-            } else if (results[index] == ReadResult.Miss.OVERLOADED) {
-                return context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full");
+                blobs.add(new Blob(digests.get(index), found.payload()));
             }
         }
-        return new Blobs(blobs);
+        Response response = new Blobs(blobs);
+        if (Arrays.asList(results).contains(ReadResult.Miss.OVERLOADED)) {
+            response.release();
+            return context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full");
+        }
+        return response;
     }
 }

@@ -1,6 +1,8 @@
 package io.epochstore.store.disk;
 
 import io.epochstore.core.disk.DiskFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -42,7 +44,7 @@ final class LinuxFile implements DiskFile {
         /** Idle pool threads end, and only a collection would free their memory. So their successors take it over. */
         private static final List<Scratch> ALL = new ArrayList<>();
 
-        /** Holds a {@code struct iovec} or a {@code struct statx}. */
+        /** Holds an array of {@code struct iovec} or a {@code struct statx}. */
         final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
@@ -60,6 +62,11 @@ final class LinuxFile implements DiskFile {
             }
             ALL.add(new Scratch());
             return ALL.getLast();
+        }
+
+        void setVector(int index, long address, int length) {
+            structure.setAtIndex(ValueLayout.JAVA_LONG, 2L * index, address);
+            structure.setAtIndex(ValueLayout.JAVA_LONG, 2L * index + 1, length);
         }
 
         MemorySegment getDirectBuffer() {
@@ -124,6 +131,25 @@ final class LinuxFile implements DiskFile {
         }
     }
 
+    /** Reads into pooled native memory, from which a socket sends without another copy. */
+    @Override
+    public ByteBuf readToBuffer(long position, byte[] header, int length) throws IOException {
+        ByteBuf content = ByteBufAllocator.DEFAULT.directBuffer(length, length);
+        Scratch scratch = SCRATCH.get();
+        MemorySegment headerBuffer = scratch.getBuffer(header.length);
+        long contentAddress =
+                MemorySegment.ofBuffer(content.internalNioBuffer(0, length)).address();
+        scratch.setVector(0, headerBuffer.address(), header.length);
+        scratch.setVector(1, contentAddress, length);
+        if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 2, position, 0) != header.length + length) {
+            // The general method completes a short read, or throws the error.
+            content.release();
+            return DiskFile.super.readToBuffer(position, header, length);
+        }
+        MemorySegment.copy(headerBuffer, ValueLayout.JAVA_BYTE, 0, header, 0, header.length);
+        return content.writerIndex(length);
+    }
+
     @Override
     public boolean tryReadCached(long position, byte[]... parts) {
         PartCursor cursor = new PartCursor(parts);
@@ -134,8 +160,7 @@ final class LinuxFile implements DiskFile {
     private boolean tryCopyCached(PartCursor cursor, long position, int length) {
         Scratch scratch = SCRATCH.get();
         MemorySegment buffer = scratch.getBuffer(length);
-        scratch.structure.set(ValueLayout.JAVA_LONG, 0, buffer.address());
-        scratch.structure.set(ValueLayout.JAVA_LONG, Long.BYTES, length);
+        scratch.setVector(0, buffer.address(), length);
         if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, RWF_NOWAIT) != length) {
             return false;
         }

@@ -26,6 +26,12 @@ public final class Bytes {
         return (int) checksum.getValue();
     }
 
+    static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
     static void putDigest(ByteBuffer buffer, Digest digest) {
         buffer.putLong(digest.word0())
                 .putLong(digest.word1())

@@ -2,7 +2,9 @@ package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -81,6 +83,24 @@ public final class RecordFormat {
         return verifyChunk(copy, chunkIndex, header, content);
     }
 
+    /** As {@link #readChunk}, into a buffer. */
+    public @Nullable Payload readChunkToBuffer(DiskFile file, Copy copy, int chunkIndex) {
+        byte[] headerBytes = new byte[HEADER_BYTES];
+        ByteBuf content;
+        try {
+            content = file.readToBuffer(
+                    copy.offset() + getChunkPosition(chunkIndex), headerBytes, getChunkLength(copy.size(), chunkIndex));
+        } catch (IOException e) {
+            return null;
+        }
+        Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
+        if (header == null || header.contentChecksum() != Bytes.computeChecksum(content.nioBuffer())) {
+            content.release();
+            return null;
+        }
+        return new Payload(content);
+    }
+
     /** Reads a blob in a segment without blocking. Returns null if it is damaged or not in the page cache. */
     public @Nullable Content readCachedBlob(DiskFile file, Copy copy) {
         byte[] header = new byte[HEADER_BYTES];
@@ -115,15 +135,19 @@ public final class RecordFormat {
     }
 
     private @Nullable Content verifyChunk(Copy copy, int chunkIndex, byte[] headerBytes, byte[] content) {
-        long position = copy.offset() + getChunkPosition(chunkIndex);
-        Header header = parseHeader(headerBytes, 0, copy.segmentId(), position);
-        if (header == null
-                || !header.digest().equals(copy.digest())
-                || header.length() != content.length
-                || !header.isContentIntact(content, 0)) {
-            return null;
-        }
-        return new Content(content, header.writeTimeMillis());
+        Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
+        return header != null && header.isContentIntact(content, 0)
+                ? new Content(content, header.writeTimeMillis())
+                : null;
+    }
+
+    /** Returns the header if it is the one of that chunk of {@code copy}. */
+    private @Nullable Header parseChunkHeader(Copy copy, int chunkIndex, byte[] headerBytes) {
+        Header header = parseHeader(headerBytes, 0, copy.segmentId(), copy.offset() + getChunkPosition(chunkIndex));
+        boolean isExpected = header != null
+                && header.digest().equals(copy.digest())
+                && header.length() == getChunkLength(copy.size(), chunkIndex);
+        return isExpected ? header : null;
     }
 
     private byte[] encodeHeader(int segmentId, long position, Digest digest, long sequence, Content content) {
