@@ -62,6 +62,9 @@ public final class LedgerFixture {
     public final Map<String, Long> freeBytesByName = new HashMap<>();
     public long partitionBytes = 1 << 20;
 
+    /** The load on each node. The default is high enough for the smallest waves. */
+    public long readsPerSecond = 1000;
+
     /** The partition copies that nodes have made of data that they did not hold. */
     public int copyCount;
 
@@ -233,7 +236,8 @@ public final class LedgerFixture {
                     new NodeStatistics(0, usedBytes, freeBytes, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0),
                     null,
                     List.of());
-            nodes.put(node.id(), new NodeObservation(heartbeat, 0, isAlive, !isAlive, Traffic.NONE));
+            Traffic traffic = new Traffic(readsPerSecond, 0, 0, 0, 0, 0, 0);
+            nodes.put(node.id(), new NodeObservation(heartbeat, 0, isAlive, !isAlive, traffic));
         }
         long[] sizes = new long[getMap().getPartitionCount()];
         Arrays.fill(sizes, partitionBytes);

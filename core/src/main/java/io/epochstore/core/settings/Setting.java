@@ -13,7 +13,10 @@ public enum Setting {
     REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),
     REPAIR_CLUSTER_RATE(Unit.BYTES, "100GiB", "The most bytes per second that all nodes together fetch."),
     REPAIR_LATENCY_TARGET(Unit.DURATION, "10ms", "Repair slows down on a node whose small requests take longer."),
-    WAVE_SIZE(Unit.BYTES, "16MiB", "The data that a drain or a rebalance orders one node to fetch at a time."),
+    WAVE_SIZE(
+            Unit.BYTES,
+            "16MiB",
+            "The data that a drain or a rebalance orders one node to fetch at a time, under load."),
     SCRUB_RATE(Unit.BYTES, "8MiB", "The bytes per second that one node verifies in the background; 0 stops the scrub.");
 
     private final Unit unit;

@@ -7,7 +7,6 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeFilter;
@@ -21,8 +20,6 @@ import java.util.function.IntPredicate;
 public final class Layout {
     /** The imbalance that is left alone. It is below the promised 5%, and large enough to keep data from drifting. */
     private static final double BALANCE_TOLERANCE = 0.03;
-
-    private static final int MIN_WAVE_PARTITIONS = 4;
 
     private final LedgerState state;
     private final ClusterObservation observation;
@@ -47,8 +44,7 @@ public final class Layout {
         this.observation = observation;
         topology = new Topology(state, observation);
         ClusterMap map = state.map();
-        long waveBytes = map.settings().getValue(Setting.WAVE_SIZE);
-        maxIncomingCount = Math.max(MIN_WAVE_PARTITIONS, waveBytes / Math.max(1, observation.getMeanPartitionBytes()));
+        maxIncomingCount = WaveSize.countPartitions(map.settings(), observation);
         // Correct for the regular partitions. countPartition corrects the others.
         homeIds = state.partitionIndex().copyMemberIds(map.getPartitionCount());
         homeCounts = state.partitionIndex().countMemberships(state.lastNodeId());

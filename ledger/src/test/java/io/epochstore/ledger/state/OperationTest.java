@@ -17,6 +17,8 @@ import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Operator requests and P8. Of the eight nodes, node-N and node-(N+4) share a rack. */
 class OperationTest {
@@ -182,6 +184,16 @@ class OperationTest {
 
         fixture.runOperation(ADD, name);
         assertThat(fixture.getLoad(name)).isGreaterThan(80);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 64", "2, 32", "14, 8", "1000, 4"})
+    void waveShrinksAsTheRequestRateRises(long readsPerSecond, int expectedPartitionCount) {
+        fixture.partitionBytes = 64 << 20;
+        fixture.readsPerSecond = readsPerSecond;
+        fixture.submitOperation(ADD, fixture.registerNodes(1, 4).getFirst());
+
+        assertThat(fixture.applyPlan()).hasSize(expectedPartitionCount);
     }
 
     @Test
