@@ -3,16 +3,15 @@ package io.epochstore.store;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.runtime.ChunkHasher;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ final class LargeUpload implements BlobStore.Upload {
     private final String fileName;
     private final int chunkCount;
     private final long writeTimeMillis;
-    private final MessageDigest hasher = Digest.createHasher();
+    private final ChunkHasher hasher;
     private final Deque<Chunk> unansweredChunks = new ArrayDeque<>();
 
     /** Used by one write task at a time. */
@@ -40,7 +39,6 @@ final class LargeUpload implements BlobStore.Upload {
     private int receivedCount;
     private int hashedCount;
     private int writtenCount;
-    private boolean isHashing;
     private boolean isWriting;
     private boolean isEnded;
     private long reservedBytes;
@@ -53,6 +51,7 @@ final class LargeUpload implements BlobStore.Upload {
         this.budget = budget;
         this.digest = digest;
         this.size = size;
+        hasher = new ChunkHasher(context.loop());
         fileName = FileNames.formatStaged(uploadId);
         chunkCount = RecordFormat.countChunks(size);
         writeTimeMillis = context.loop().readWallClockMillis();
@@ -82,6 +81,7 @@ final class LargeUpload implements BlobStore.Upload {
             return;
         }
         unansweredChunks.add(new Chunk(receivedCount++, content, callback));
+        hasher.addChunk(content, this::recordHashedChunk);
         advance();
     }
 
@@ -109,9 +109,6 @@ final class LargeUpload implements BlobStore.Upload {
     }
 
     private void advance() {
-        if (status == WriteResult.OK && !isHashing && hashedCount < receivedCount) {
-            hashChunks(listChunksFrom(hashedCount));
-        }
         if (status == WriteResult.OK && !isWriting && writtenCount < receivedCount) {
             writeChunks(listChunksFrom(writtenCount));
         }
@@ -132,22 +129,13 @@ final class LargeUpload implements BlobStore.Upload {
                 .toList();
     }
 
-    private void hashChunks(List<Chunk> chunks) {
-        isHashing = true;
-        Supplier<Boolean> work = () -> {
-            chunks.forEach(chunk -> hasher.update(chunk.bytes()));
-            return !containsLastChunk(chunks)
-                    || Digest.fromBytes(hasher.digest()).equals(digest);
-        };
-        context.loop().offload(work, isMatch -> {
-            isHashing = false;
-            if (isMatch) {
-                hashedCount += chunks.size();
-                advance();
-            } else {
-                fail(WriteResult.DIGEST_MISMATCH);
-            }
-        });
+    private void recordHashedChunk() {
+        if (hashedCount == chunkCount - 1 && !hasher.computeDigest().equals(digest)) {
+            fail(WriteResult.DIGEST_MISMATCH);
+        } else {
+            hashedCount++;
+            advance();
+        }
     }
 
     private void writeChunks(List<Chunk> chunks) {

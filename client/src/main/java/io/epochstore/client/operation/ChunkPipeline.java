@@ -5,10 +5,9 @@ import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
 import io.epochstore.core.Limits;
-import java.security.MessageDigest;
+import io.epochstore.core.runtime.ChunkHasher;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * are hashed and written in order. Uploads, downloads and the hashing of a source are all this pipeline.
  */
 final class ChunkPipeline {
-    private static final int MAX_CHUNKS_PER_HASH_TASK = 3;
-
     /** In the order in which a chunk passes through them. */
     private enum Stage {
         READING,
@@ -42,7 +39,7 @@ final class ChunkPipeline {
 
     private final OperationContext context;
     private final BlobSource source;
-    private final @Nullable MessageDigest hasher;
+    private final @Nullable ChunkHasher hasher;
     private final BlobSink sink;
     private final int maxPendingWrites;
 
@@ -62,7 +59,7 @@ final class ChunkPipeline {
     ChunkPipeline(
             OperationContext context,
             BlobSource source,
-            @Nullable MessageDigest hasher,
+            @Nullable ChunkHasher hasher,
             BlobSink sink,
             int maxPendingWrites) {
         this.context = context;
@@ -155,8 +152,9 @@ final class ChunkPipeline {
             if (isEnded) {
                 return;
             }
-            if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHED) >= 0) {
-                hashChunks(Objects.requireNonNull(hasher));
+            if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHING) >= 0) {
+                slot.stage = Stage.HASHING;
+                Objects.requireNonNull(hasher).addChunk(slot.bytes, () -> setStage(slot, Stage.HASHED));
             } else if (slot.stage == Stage.HASHED
                     && previousStage.compareTo(Stage.WRITING) >= 0
                     && pendingWriteCount < maxPendingWrites) {
@@ -164,25 +162,6 @@ final class ChunkPipeline {
             }
             previousStage = slot.stage;
         }
-    }
-
-    /** Hashes the next chunks that have arrived. The hasher idles between two tasks, so a task takes several. */
-    private void hashChunks(MessageDigest chunkHasher) {
-        List<Slot> slots = window.stream()
-                .dropWhile(slot -> slot.stage != Stage.READ)
-                .takeWhile(slot -> slot.stage == Stage.READ)
-                .limit(MAX_CHUNKS_PER_HASH_TASK)
-                .toList();
-        slots.forEach(slot -> slot.stage = Stage.HASHING);
-        context.loop.offload(
-                () -> {
-                    slots.forEach(slot -> chunkHasher.update(slot.bytes));
-                    return Stage.HASHED;
-                },
-                stage -> {
-                    slots.forEach(slot -> slot.stage = stage);
-                    advance();
-                });
     }
 
     private void writeChunk(Slot slot) {

@@ -7,7 +7,7 @@ import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.ErrorCode;
-import java.security.MessageDigest;
+import io.epochstore.core.runtime.ChunkHasher;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +68,11 @@ public final class Transfers {
 
     /** Hashes {@code source} off the loop. */
     public void computeDigest(BlobSource source, Consumer<Digest> onDigest, Consumer<Failed> onError) {
-        MessageDigest hasher = Digest.createHasher();
+        ChunkHasher hasher = new ChunkHasher(context.loop);
         new ChunkPipeline(context, source, hasher, (_, written) -> written.accept(null), 1)
                 .start(0, source.getSize(), error -> {
                     if (error == null) {
-                        onDigest.accept(Digest.fromBytes(hasher.digest()));
+                        onDigest.accept(hasher.computeDigest());
                     } else {
                         onError.accept(error);
                     }
@@ -112,7 +112,7 @@ public final class Transfers {
         long size = source.getSize();
         long length = getRangeLength(source, offset, maxLength);
         // A small blob was verified when it was read. Of a large one, only the whole can be.
-        MessageDigest hasher = size > Limits.MAX_INLINE_BYTES && length == size ? Digest.createHasher() : null;
+        ChunkHasher hasher = size > Limits.MAX_INLINE_BYTES && length == size ? new ChunkHasher(context.loop) : null;
         BlobSink target = hasher == null ? sink : new VerifyingSink(digest, size, hasher, sink);
         new ChunkPipeline(context, source, hasher, target, 1)
                 .start(
@@ -150,11 +150,11 @@ public final class Transfers {
     /** Withholds the last chunk unless the digest matches, so that a sink never receives a complete wrong blob. */
     private static final class VerifyingSink implements BlobSink {
         private final Digest expectedDigest;
-        private final MessageDigest hasher;
+        private final ChunkHasher hasher;
         private final BlobSink target;
         private long remainingBytes;
 
-        VerifyingSink(Digest expectedDigest, long size, MessageDigest hasher, BlobSink target) {
+        VerifyingSink(Digest expectedDigest, long size, ChunkHasher hasher, BlobSink target) {
             this.expectedDigest = expectedDigest;
             this.hasher = hasher;
             this.target = target;
@@ -164,7 +164,7 @@ public final class Transfers {
         @Override
         public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
             remainingBytes -= bytes.length;
-            if (remainingBytes == 0 && !Digest.fromBytes(hasher.digest()).equals(expectedDigest)) {
+            if (remainingBytes == 0 && !hasher.computeDigest().equals(expectedDigest)) {
                 callback.accept(new Failed(
                         ErrorCode.DAMAGED_COPY, "the downloaded content does not match digest=" + expectedDigest));
             } else {

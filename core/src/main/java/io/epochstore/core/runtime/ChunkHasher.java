@@ -1,0 +1,58 @@
+package io.epochstore.core.runtime;
+
+import io.epochstore.core.Digest;
+import java.security.MessageDigest;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Hashes the chunks of one blob in order, off the loop. SHA-256 is serial and limits a stream, so the worker takes the next
+ * chunk from a queue instead of waiting for the loop to hand it over. Confined to its loop.
+ */
+public final class ChunkHasher {
+    /** After this many chunks a task ends, so that a stream cannot keep a worker from other tasks. */
+    private static final int MAX_CHUNKS_PER_TASK = 16;
+
+    private record Chunk(byte[] bytes, Runnable callback) {}
+
+    private final EventLoop loop;
+    private final MessageDigest hasher = Digest.createHasher();
+    private final Queue<Chunk> queue = new ConcurrentLinkedQueue<>();
+    private boolean isTaskRunning;
+
+    public ChunkHasher(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Runs {@code callback} on the loop once {@code bytes} are hashed. Callbacks run in the order of the chunks. */
+    public void addChunk(byte[] bytes, Runnable callback) {
+        queue.add(new Chunk(bytes, callback));
+        startTask();
+    }
+
+    /** Returns the digest of all chunks. Called once, in or after the last chunk's callback. */
+    public Digest computeDigest() {
+        return Digest.fromBytes(hasher.digest());
+    }
+
+    private void startTask() {
+        if (!isTaskRunning && !queue.isEmpty()) {
+            isTaskRunning = true;
+            loop.offload(this::hashChunks, _ -> {
+                isTaskRunning = false;
+                startTask();
+            });
+        }
+    }
+
+    /** Returns the number of chunks that it has hashed. */
+    private int hashChunks() {
+        int chunkCount = 0;
+        for (; chunkCount < MAX_CHUNKS_PER_TASK && !queue.isEmpty(); chunkCount++) {
+            Chunk chunk = queue.remove();
+            hasher.update(chunk.bytes);
+            loop.execute(chunk.callback);
+        }
+        return chunkCount;
+    }
+}
