@@ -25,6 +25,12 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
         return fromBytes(HASHER.get().digest(content));
     }
 
+    public static Digest compute(Payload content) {
+        MessageDigest hasher = HASHER.get();
+        content.forEachPart(hasher::update);
+        return fromBytes(hasher.digest());
+    }
+
     public static Digest fromBytes(byte[] bytes) {
         if (bytes.length != BYTE_COUNT) {
             throw new IllegalArgumentException("digest has %d bytes, expected %d".formatted(bytes.length, BYTE_COUNT));

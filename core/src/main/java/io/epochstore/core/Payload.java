@@ -1,60 +1,109 @@
 package io.epochstore.core;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.util.Objects;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blob content in an array or in a pooled buffer. A buffer takes a chunk from the disk to a socket without passing through
- * the heap. A payload has one owner at a time, and the last one calls {@link #release} or {@link #toArray}.
+ * Blob content, in an array or in pooled buffers. Buffers carry large content between a socket and the disk without a copy
+ * on the heap. They are reference-counted, and any thread may read them while it is covered by a reference.
  */
 public final class Payload {
     private final int length;
     private byte @Nullable [] array;
-    private @Nullable ByteBuf buffer;
+    private List<ByteBuf> buffers = List.of();
+
+    /** The bytes of {@link #buffers}, which unlike these are not safe to share among threads. */
+    private List<ByteBuffer> views = List.of();
 
     public Payload(byte[] array) {
         this.array = array;
         length = array.length;
     }
 
-    /** Takes over the caller's reference to {@code buffer}, whose readable bytes are the content. */
-    public Payload(ByteBuf buffer) {
-        this.buffer = buffer;
-        length = buffer.readableBytes();
+    /** Wraps the readable bytes of {@code buffers}, without changing their reference counts. */
+    public Payload(List<ByteBuf> buffers) {
+        this.buffers = buffers;
+        ByteBuffer[] newViews = new ByteBuffer[buffers.size()];
+        int byteCount = 0;
+        for (int index = 0; index < newViews.length; index++) {
+            newViews[index] = buffers.get(index).nioBuffer().slice();
+            byteCount += newViews[index].remaining();
+        }
+        views = List.of(newViews);
+        length = byteCount;
     }
 
     public int getLength() {
         return length;
     }
 
-    /** Returns the content, which moves to the heap if it is in a buffer. */
+    /** Returns the array, or a copy of the buffers. */
     public byte[] toArray() {
-        if (array == null) {
-            array = ByteBufUtil.getBytes(getBuffer());
-            release();
+        if (array != null) {
+            return array;
         }
-        return array;
+        ByteBuffer copy = ByteBuffer.allocate(length);
+        forEachPart(copy::put);
+        return copy.array();
+    }
+
+    /** Passes the content to {@code reader}, in order. */
+    public void forEachPart(Consumer<ByteBuffer> reader) {
+        if (array != null) {
+            reader.accept(ByteBuffer.wrap(array));
+        }
+        for (ByteBuffer view : views) {
+            reader.accept(view.duplicate());
+        }
+    }
+
+    /** Copies {@code byteCount} bytes from {@code offset} to {@code target} at {@code targetOffset}. */
+    public void copyTo(int offset, MemorySegment target, long targetOffset, int byteCount) {
+        if (array != null) {
+            MemorySegment.copy(array, offset, target, ValueLayout.JAVA_BYTE, targetOffset, byteCount);
+        }
+        int viewOffset = 0;
+        for (ByteBuffer view : views) {
+            int start = Math.max(offset, viewOffset);
+            int end = Math.min(offset + byteCount, viewOffset + view.remaining());
+            if (start < end) {
+                MemorySegment.copy(
+                        MemorySegment.ofBuffer(view),
+                        start - viewOffset,
+                        target,
+                        targetOffset + start - offset,
+                        end - start);
+            }
+            viewOffset += view.remaining();
+        }
     }
 
     public void writeTo(ByteBuf output) {
         if (array != null) {
             output.writeBytes(array);
-        } else {
-            output.writeBytes(getBuffer(), getBuffer().readerIndex(), length);
+        }
+        for (ByteBuf buffer : buffers) {
+            output.writeBytes(buffer, buffer.readerIndex(), buffer.readableBytes());
         }
     }
 
-    /** Returns the buffer, if there still is one, to its pool. */
+    /** Replaces the buffers with a copy, for a receiver that has no reference to them. */
+    public void moveToHeap() {
+        array = toArray();
+        buffers = List.of();
+        views = List.of();
+    }
+
+    public void retain() {
+        buffers.forEach(ByteBuf::retain);
+    }
+
     public void release() {
-        if (buffer != null) {
-            buffer.release();
-            buffer = null;
-        }
-    }
-
-    private ByteBuf getBuffer() {
-        return Objects.requireNonNull(buffer, "the payload was released");
+        buffers.forEach(ByteBuf::release);
     }
 }

@@ -1,7 +1,9 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
@@ -166,6 +168,7 @@ final class ClientConnection extends FramedConnection {
         if (response != null) {
             Consumer<Response> handler = pendingRequests.removeRequest(requestId);
             if (handler != null) {
+                PayloadCarrier.visitPayloads(response, Payload::moveToHeap);
                 deliverResponse(handler, response);
             }
         }

@@ -229,7 +229,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         CompositeByteBuf chain = previous instanceof CompositeByteBuf composite
                 ? composite
                 : new CompositeByteBuf(previous.alloc(), true, MAX_CHAINED_READS).addComponent(true, previous);
-        if (bytes.readableBytes() >= bytes.capacity() / 4) {
+        if (bytes.readableBytes() >= bytes.capacity() / 2) {
             return chain.addComponent(true, bytes);
         }
         // A slow sender must not pin a whole receive buffer for every few bytes.

@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
@@ -8,6 +9,7 @@ import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Request.Ping;
@@ -178,7 +180,9 @@ final class ServerConnection extends FramedConnection {
 
     private void dispatchRequest(long requestId, Request request, int chargedBytes) {
         addInProgressBytes(chargedBytes);
+        PayloadCarrier.visitPayloads(request, Payload::retain);
         handler.handleRequest(request, response -> {
+            PayloadCarrier.visitPayloads(request, Payload::release);
             addInProgressBytes(-chargedBytes);
             writeResponse(requestId, response);
         });
@@ -191,7 +195,7 @@ final class ServerConnection extends FramedConnection {
 
     private void writeResponse(long requestId, Response response) {
         boolean isQueued = writeFrame(requestId, Response.CODEC, response, Limits.MAX_RESPONSE_FRAME_BYTES);
-        response.release();
+        PayloadCarrier.visitPayloads(response, Payload::release);
         if (!isQueued) {
             String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
             writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));

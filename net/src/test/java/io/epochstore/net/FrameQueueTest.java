@@ -21,7 +21,7 @@ class FrameQueueTest {
                 Response.DONE,
                 new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES)),
                 new Response.Content(1, 2, createContent(100)),
-                new Response.Content(1, 2, new Payload(createDirectBuffer(Limits.CHUNK_BYTES))),
+                new Response.Content(1, 2, new Payload(List.of(createDirectBuffer(Limits.CHUNK_BYTES)))),
                 new Response.Blobs(List.of(createBlob(5000), createBlob(0), createBlob(300_000), createBlob(7))),
                 new Response.Content(1, 2, createContent(Limits.MAX_INLINE_BYTES + 1)));
         ByteBuf expected = Unpooled.buffer();
@@ -54,11 +54,11 @@ class FrameQueueTest {
     @Test
     void holdsThePayloadsBufferOnlyWhileItsFrameIsQueued() {
         ByteBuf buffer = createDirectBuffer(Limits.CHUNK_BYTES);
-        Response response = new Response.Content(1, 2, new Payload(buffer));
+        Response response = new Response.Content(1, 2, new Payload(List.of(buffer)));
 
         queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES);
         queue.addFrame(8, Response.CODEC, response, Integer.MAX_VALUE);
-        response.release();
+        buffer.release();
         assertThat(buffer.refCnt()).isOne();
 
         queue.clear();

@@ -11,6 +11,7 @@ import static io.epochstore.net.RpcFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -177,6 +179,33 @@ class RpcTest {
                         server, Lane.BULK, request, TIMEOUT.toNanos(), firstResponse::complete)));
 
         assertFailure(firstResponse.join(), ErrorCode.OVERLOADED, "pendingRequestCount=" + expectedLimit);
+    }
+
+    @Test
+    void keepsThePayloadsOfUnansweredRequestsWhileLaterFramesArrive() {
+        List<Runnable> answers = new ArrayList<>();
+        List<byte[]> contents = new Random(1)
+                .ints(20, Limits.MAX_INLINE_BYTES, Limits.CHUNK_BYTES / 2)
+                .mapToObj(size -> {
+                    byte[] content = new byte[size];
+                    new Random(size).nextBytes(content);
+                    return content;
+                })
+                .toList();
+        Endpoint server = fixture.startServer((request, responder) -> {
+            answers.add(() -> ECHO_HANDLER.handleRequest(request, responder));
+            if (answers.size() == contents.size()) {
+                answers.forEach(Runnable::run);
+            }
+        });
+
+        List<CompletableFuture<Response>> responses = contents.stream()
+                .map(content -> fixture.sendRequest(fixture.transport, server, new Put(1, DIGEST, content), TIMEOUT))
+                .toList();
+
+        assertThat(responses.stream().map(response -> Digest.compute(((Content) response.join()).bytes())))
+                .containsExactlyElementsOf(
+                        contents.stream().map(Digest::compute).toList());
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.SegmentSummary;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ final class ActiveSegment {
     }
 
     /** Writes and syncs records at {@code position}, the durable end of the file. Blocks. */
-    void writeRecords(long position, byte[][] parts) throws IOException {
+    void writeRecords(long position, List<Payload> parts) throws IOException {
         if (file == null) {
             file = context.disk().openOrCreateFile(FileNames.formatSegment(segment.id));
             context.disk().syncDirectory();

@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFullException;
 import io.epochstore.store.format.Copy;
@@ -58,20 +59,21 @@ final class Batch {
 
     /** Makes the batch durable. Blocks. */
     void commit(Disk disk, RecordFormat format) throws IOException {
-        List<byte[]> parts = new ArrayList<>(2 * items.size());
+        List<Payload> parts = new ArrayList<>(2 * items.size());
         for (Item item : items) {
-            RecordFormat.Content content = switch (item.write.source) {
-                case Write.Append append -> append.content();
-                case Write.Relocation relocation -> relocation.content();
+            Write.Append record = switch (item.write.source) {
+                case Write.Append append -> append;
+                case Write.Relocation(RecordFormat.Content content, var _) ->
+                    new Write.Append(new Payload(content.bytes()), content.writeTimeMillis());
                 case Write.StagedFile _ -> null;
             };
-            if (content != null) {
-                parts.add(format.encodeBlobHeader(item.copy, content));
-                parts.add(content.bytes());
+            if (record != null) {
+                parts.add(format.encodeBlobHeader(item.copy, record.content(), record.writeTimeMillis()));
+                parts.add(record.content());
             }
         }
         if (!parts.isEmpty()) {
-            target.writeRecords(startOffset, parts.toArray(byte[][]::new));
+            target.writeRecords(startOffset, parts);
         }
         if (parts.size() < 2 * items.size()) {
             renameStagedFiles(disk);

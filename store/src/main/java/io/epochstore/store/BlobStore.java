@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.Payload;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -13,7 +14,8 @@ import java.util.function.IntPredicate;
  * The blobs, digest logs and sync cursors on one node's disk.
  *
  * <p>Confined to one event loop. No method blocks on the disk. A callback runs exactly once, on the loop, possibly before
- * the method returns. The caller must not modify an array that it has passed in or received.
+ * the method returns. The caller must not modify an array that it has passed in or received, and
+ * keeps a reference to a payload that it has passed in until the callback.
  */
 public interface BlobStore {
     /** Returns the random ID that the data directory got when it was formatted. */
@@ -41,7 +43,7 @@ public interface BlobStore {
      * The append is ordered at this call. It succeeds once a copy is durable and listed in the digest log; an existing
      * copy is not written again unless it is damaged.
      */
-    void appendBlob(Digest digest, byte[] content, Consumer<WriteResult> callback);
+    void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback);
 
     /** Begins to stage a blob that is larger than {@link Limits#CHUNK_BYTES}. */
     Upload beginUpload(Digest digest, long size);
@@ -104,7 +106,7 @@ public interface BlobStore {
          * Appends the next chunk, which has {@link Limits#CHUNK_BYTES} unless it is the last. Several calls may be
          * outstanding. The last chunk succeeds once the whole content matches the digest and is durable.
          */
-        void writeChunk(byte[] content, Consumer<WriteResult> callback);
+        void writeChunk(Payload content, Consumer<WriteResult> callback);
 
         /** As {@link BlobStore#appendBlob}, once the last chunk has succeeded. Ends the upload. */
         void commit(Consumer<WriteResult> callback);

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.runtime.ChunkHasher;
 import io.epochstore.store.format.FileNames;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * failure ends the upload, and is the result of every later call.
  */
 final class LargeUpload implements BlobStore.Upload {
-    private record Chunk(int index, byte[] bytes, Consumer<WriteResult> callback) {}
+    private record Chunk(int index, Payload content, Consumer<WriteResult> callback) {}
 
     private final StoreContext context;
     private final CommitQueue commits;
@@ -70,10 +71,10 @@ final class LargeUpload implements BlobStore.Upload {
     }
 
     @Override
-    public void writeChunk(byte[] content, Consumer<WriteResult> callback) {
-        if (receivedCount == chunkCount || content.length != RecordFormat.getChunkLength(size, receivedCount)) {
+    public void writeChunk(Payload content, Consumer<WriteResult> callback) {
+        if (receivedCount == chunkCount || content.getLength() != RecordFormat.getChunkLength(size, receivedCount)) {
             fail(WriteResult.DIGEST_MISMATCH);
-        } else if (status == WriteResult.OK && !budget.tryAddChunk(content.length)) {
+        } else if (status == WriteResult.OK && !budget.tryAddChunk(content.getLength())) {
             fail(WriteResult.OVERLOADED);
         }
         if (status != WriteResult.OK) {
@@ -116,7 +117,7 @@ final class LargeUpload implements BlobStore.Upload {
                 && (status != WriteResult.OK
                         || unansweredChunks.getFirst().index() < Math.min(hashedCount, writtenCount))) {
             Chunk chunk = unansweredChunks.removeFirst();
-            budget.removeChunk(chunk.bytes().length);
+            budget.removeChunk(chunk.content().getLength());
             chunk.callback().accept(status);
         }
     }
@@ -140,14 +141,18 @@ final class LargeUpload implements BlobStore.Upload {
 
     private void writeChunks(List<Chunk> chunks) {
         isWriting = true;
+        // A failure answers the chunks at once, while this task may still read them.
+        chunks.forEach(chunk -> chunk.content().retain());
         context.tasks().submitTimedWrite(context.executors().upload(), () -> writeToFile(chunks), result -> {
             isWriting = false;
+            chunks.forEach(chunk -> chunk.content().release());
             if (isEnded) {
                 deleteFile();
             } else if (result != WriteResult.OK) {
                 fail(result);
             } else {
-                chunks.forEach(chunk -> recordAllocation(RecordFormat.countDiskBytes(chunk.bytes().length)));
+                chunks.forEach(chunk -> recordAllocation(
+                        RecordFormat.countDiskBytes(chunk.content().getLength())));
                 writtenCount += chunks.size();
                 advance();
             }
@@ -158,13 +163,12 @@ final class LargeUpload implements BlobStore.Upload {
         if (file == null) {
             file = context.disk().openOrCreateFile(fileName);
         }
-        List<byte[]> parts = new ArrayList<>();
+        List<Payload> parts = new ArrayList<>();
         for (Chunk chunk : chunks) {
-            RecordFormat.Content content = new RecordFormat.Content(chunk.bytes(), writeTimeMillis);
-            parts.add(context.format().encodeChunkHeader(digest, chunk.index(), content));
-            parts.add(chunk.bytes());
+            parts.add(context.format().encodeChunkHeader(digest, chunk.index(), chunk.content(), writeTimeMillis));
+            parts.add(chunk.content());
         }
-        file.write(RecordFormat.getChunkPosition(chunks.getFirst().index()), parts.toArray(byte[][]::new));
+        file.write(RecordFormat.getChunkPosition(chunks.getFirst().index()), parts);
         if (containsLastChunk(chunks)) {
             file.sync();
             file.close();

@@ -6,11 +6,14 @@ import io.epochstore.core.Payload;
 public sealed interface ReadResult {
     /**
      * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end. The
-     * receiver owns {@code payload}.
+     * receiver gets one reference to {@code payload}.
      */
     record Found(long size, Payload payload) implements ReadResult {
+        /** Returns the content as an array, and releases {@code payload}. */
         public byte[] bytes() {
-            return payload.toArray();
+            byte[] bytes = payload.toArray();
+            payload.release();
+            return bytes;
         }
     }
 

@@ -5,6 +5,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.store.format.Checkpoint;
@@ -156,11 +157,10 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public void appendBlob(Digest digest, byte[] content, Consumer<WriteResult> callback) {
-        checkWrite(content.length, Limits.CHUNK_BYTES);
-        Write.Append append = new Write.Append(
-                new RecordFormat.Content(content, context.loop().readWallClockMillis()));
-        commits.submitWrite(new Write(digest, content.length, append), callback);
+    public void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback) {
+        checkWrite(content.getLength(), Limits.CHUNK_BYTES);
+        Write.Append append = new Write.Append(content, context.loop().readWallClockMillis());
+        commits.submitWrite(new Write(digest, content.getLength(), append), callback);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ final class Write {
     sealed interface Source {}
 
     /** A new blob for the active segment. */
-    record Append(RecordFormat.Content content) implements Source {}
+    record Append(Payload content, long writeTimeMillis) implements Source {}
 
     /** A listed blob that compaction moves to the active segment. */
     record Relocation(RecordFormat.Content content, Copy original) implements Source {}

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.store.format.Bytes;
 import io.epochstore.store.format.RecordFormat;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ final class AppendLoad {
     }
 
     private void appendBlob(Digest digest, byte[] content, Runnable onDurable) {
-        fixture.store.appendBlob(digest, content, result -> {
+        fixture.store.appendBlob(digest, new Payload(content), result -> {
             if (result != WriteResult.OK) {
                 throw new IllegalStateException("append failed with result=" + result);
             }

@@ -8,6 +8,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.Payload;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.MirroredFile;
 import io.epochstore.testkit.disk.SimulatedDisk;
@@ -207,8 +208,8 @@ final class SegmentStoreTest {
 
     private BlobStore.Upload beginHalfUpload(TestBlob blob) {
         BlobStore.Upload upload = fixture.store.beginUpload(blob.digest(), blob.content().length);
-        WriteResult result =
-                fixture.awaitResult(callback -> upload.writeChunk(Arrays.copyOf(blob.content(), CHUNK), callback));
+        WriteResult result = fixture.awaitResult(
+                callback -> upload.writeChunk(new Payload(Arrays.copyOf(blob.content(), CHUNK)), callback));
         assertThat(result).isEqualTo(WriteResult.OK);
         return upload;
     }

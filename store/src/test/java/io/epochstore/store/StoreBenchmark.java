@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -116,7 +117,7 @@ final class StoreBenchmark {
 
     private static void writeChunks(
             BlobStore.Upload upload, byte[] chunk, int index, int chunkCount, Consumer<WriteResult> callback) {
-        upload.writeChunk(chunk, _ -> {
+        upload.writeChunk(new Payload(chunk), _ -> {
             if (index == chunkCount - 1) {
                 upload.commit(callback);
             } else if (index + Limits.UPLOAD_WINDOW_CHUNKS < chunkCount) {

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,13 +26,13 @@ record TestBlob(Digest digest, byte[] content) {
     /** Appends or uploads the blob, as its size requires. */
     void submitTo(BlobStore store, Consumer<WriteResult> callback) {
         if (content.length <= Limits.CHUNK_BYTES) {
-            store.appendBlob(digest, content, callback);
+            store.appendBlob(digest, new Payload(content), callback);
             return;
         }
         BlobStore.Upload upload = store.beginUpload(digest, content.length);
         for (int start = 0; start < content.length; start += Limits.CHUNK_BYTES) {
             int end = Math.min(content.length, start + Limits.CHUNK_BYTES);
-            upload.writeChunk(Arrays.copyOfRange(content, start, end), _ -> {
+            upload.writeChunk(new Payload(Arrays.copyOfRange(content, start, end)), _ -> {
                 if (end == content.length) {
                     upload.commit(callback);
                 }

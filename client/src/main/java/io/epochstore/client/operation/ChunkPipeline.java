@@ -5,6 +5,7 @@ import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.runtime.ChunkHasher;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -154,7 +155,7 @@ final class ChunkPipeline {
             }
             if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHING) >= 0) {
                 slot.stage = Stage.HASHING;
-                Objects.requireNonNull(hasher).addChunk(slot.bytes, () -> setStage(slot, Stage.HASHED));
+                Objects.requireNonNull(hasher).addChunk(new Payload(slot.bytes), () -> setStage(slot, Stage.HASHED));
             } else if (slot.stage == Stage.HASHED
                     && previousStage.compareTo(Stage.WRITING) >= 0
                     && pendingWriteCount < maxPendingWrites) {

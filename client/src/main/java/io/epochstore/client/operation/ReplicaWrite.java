@@ -63,7 +63,7 @@ final class ReplicaWrite {
     }
 
     static long getChunkTimeoutNanos(StageChunk chunk) {
-        boolean isLast = chunk.offset() + chunk.content().length == chunk.size();
+        boolean isLast = chunk.offset() + chunk.payload().getLength() == chunk.size();
         return CHUNK_TIMEOUT_NANOS + (isLast ? chunk.size() * FLUSH_NANOS_PER_BYTE : 0);
     }
 

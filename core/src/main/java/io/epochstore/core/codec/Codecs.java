@@ -1,8 +1,10 @@
 package io.epochstore.core.codec;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -71,7 +73,7 @@ public final class Codecs {
     private static Codec<?> deriveComposite(Type type) {
         return switch (type) {
             case Class<?> payloadType
-            when payloadType == Payload.class -> create(Codecs::writePayload, input -> new Payload(readBytes(input)));
+            when payloadType == Payload.class -> create(Codecs::writePayload, Codecs::readPayload);
             case Class<?> recordType when recordType.isRecord() -> new RecordCodec(recordType);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
             case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType);
@@ -154,8 +156,26 @@ public final class Codecs {
         payload.writeTo(output);
     }
 
+    /** Large content from a socket stays in the buffers of {@code input}, and so is valid only as long as they are. */
+    private static Payload readPayload(ByteBuf input) {
+        int length = readLength(input);
+        if (length <= Limits.MAX_INLINE_BYTES || input.hasArray()) {
+            return new Payload(readBytes(input, length));
+        }
+        int index = input.readerIndex();
+        input.skipBytes(length);
+        return new Payload(
+                input instanceof CompositeByteBuf chain
+                        ? chain.decompose(index, length)
+                        : List.of(input.slice(index, length)));
+    }
+
     private static byte[] readBytes(ByteBuf input) {
-        byte[] bytes = new byte[readLength(input)];
+        return readBytes(input, readLength(input));
+    }
+
+    private static byte[] readBytes(ByteBuf input, int length) {
+        byte[] bytes = new byte[length];
         input.readBytes(bytes);
         return bytes;
     }

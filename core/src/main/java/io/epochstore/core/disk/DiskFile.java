@@ -1,9 +1,11 @@
 package io.epochstore.core.disk;
 
+import io.epochstore.core.Payload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /** An open file of a {@link Disk}. Only {@link #tryReadCached} is safe on an event loop. */
 public interface DiskFile extends Closeable {
@@ -24,6 +26,11 @@ public interface DiskFile extends Closeable {
 
     /** Writes {@code parts} consecutively from {@code position}. After an exception, any of the bytes may be written. */
     void write(long position, byte[]... parts) throws IOException;
+
+    /** As {@link #write(long, byte[]...)}. */
+    default void write(long position, List<Payload> parts) throws IOException {
+        write(position, parts.stream().map(Payload::toArray).toArray(byte[][]::new));
+    }
 
     /** Makes the content and size durable. After an exception, unsynced bytes may be readable and yet never durable. */
     void sync() throws IOException;

@@ -2,9 +2,11 @@ package io.epochstore.core.message;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Lane;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A request of a client to a storage node. A node that is behind {@code epoch} catches up before it decides. */
 public sealed interface BlobRequest extends Request {
@@ -28,14 +30,27 @@ public sealed interface BlobRequest extends Request {
 
         default Lane getLane() {
             boolean isBulk = this instanceof StageChunk
-                    || (this instanceof Put put && put.content().length > Limits.MAX_INLINE_BYTES);
+                    || (this instanceof Put put && put.payload().getLength() > Limits.MAX_INLINE_BYTES);
             return isBulk ? Lane.BULK : Lane.INTERACTIVE;
         }
     }
 
     /** Writes a blob of up to {@link Limits#CHUNK_BYTES} (P3). Answered by {@link Response.Stored}. */
     @Tag(12)
-    record Put(long epoch, Digest digest, byte[] content) implements Write {}
+    record Put(long epoch, Digest digest, Payload payload) implements Write, PayloadCarrier {
+        public Put(long epoch, Digest digest, byte[] content) {
+            this(epoch, digest, new Payload(content));
+        }
+
+        public byte[] content() {
+            return payload.toArray();
+        }
+
+        @Override
+        public void forEachPayload(Consumer<Payload> action) {
+            action.accept(payload);
+        }
+    }
 
     /**
      * Writes a blob without its content, from the node's own copy or from a completely staged upload. Answered by
@@ -55,7 +70,21 @@ public sealed interface BlobRequest extends Request {
      * @param uploadId random and not 0
      */
     @Tag(14)
-    record StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) implements Write {}
+    record StageChunk(long uploadId, Digest digest, long size, long offset, Payload payload)
+            implements Write, PayloadCarrier {
+        public StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) {
+            this(uploadId, digest, size, offset, new Payload(content));
+        }
+
+        public byte[] content() {
+            return payload.toArray();
+        }
+
+        @Override
+        public void forEachPayload(Consumer<Payload> action) {
+            action.accept(payload);
+        }
+    }
 
     /** Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}. */
     @Tag(15)
@@ -73,5 +102,10 @@ public sealed interface BlobRequest extends Request {
      * two have acknowledged it, by {@link Response.Done} once all have staged a chunk, or else by the first failure.
      */
     @Tag(17)
-    record Forward(int timeoutMillis, Write write) implements BlobRequest {}
+    record Forward(int timeoutMillis, Write write) implements BlobRequest, PayloadCarrier {
+        @Override
+        public void forEachPayload(Consumer<Payload> action) {
+            PayloadCarrier.visitPayloads(write, action);
+        }
+    }
 }

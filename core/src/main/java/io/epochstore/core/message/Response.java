@@ -8,15 +8,13 @@ import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** The answer to a {@link Request}. An {@code epoch} is the responder's own, or 0 if it may not report one (P1). */
 public sealed interface Response {
     Codec<Response> CODEC = Codecs.derive(Response.class);
 
     Done DONE = new Done();
-
-    /** Releases the payloads. The server calls it once it has encoded the response. */
-    default void release() {}
 
     /** The request was refused, or did not get an answer. */
     @Tag(1)
@@ -53,7 +51,7 @@ public sealed interface Response {
 
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
-    record Content(long epoch, long size, Payload payload) implements Response {
+    record Content(long epoch, long size, Payload payload) implements Response, PayloadCarrier {
         public Content(long epoch, long size, byte[] bytes) {
             this(epoch, size, new Payload(bytes));
         }
@@ -63,8 +61,8 @@ public sealed interface Response {
         }
 
         @Override
-        public void release() {
-            payload.release();
+        public void forEachPayload(Consumer<Payload> action) {
+            action.accept(payload);
         }
     }
 
@@ -94,10 +92,10 @@ public sealed interface Response {
 
     /** The requested blobs of which the node has an intact copy, in request order. */
     @Tag(21)
-    record Blobs(List<Blob> blobs) implements Response {
+    record Blobs(List<Blob> blobs) implements Response, PayloadCarrier {
         @Override
-        public void release() {
-            blobs.forEach(blob -> blob.payload().release());
+        public void forEachPayload(Consumer<Payload> action) {
+            blobs.forEach(blob -> action.accept(blob.payload()));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.core.runtime;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import java.security.MessageDigest;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,7 +14,7 @@ public final class ChunkHasher {
     /** After this many chunks a task ends, so that a stream cannot keep a worker from other tasks. */
     private static final int MAX_CHUNKS_PER_TASK = 16;
 
-    private record Chunk(byte[] bytes, Runnable callback) {}
+    private record Chunk(Payload content, Runnable callback) {}
 
     private final EventLoop loop;
     private final MessageDigest hasher = Digest.createHasher();
@@ -24,9 +25,10 @@ public final class ChunkHasher {
         this.loop = loop;
     }
 
-    /** Runs {@code callback} on the loop once {@code bytes} are hashed. Callbacks run in the order of the chunks. */
-    public void addChunk(byte[] bytes, Runnable callback) {
-        queue.add(new Chunk(bytes, callback));
+    /** Runs {@code callback} on the loop once {@code content} is hashed. Callbacks run in the order of the chunks. */
+    public void addChunk(Payload content, Runnable callback) {
+        content.retain();
+        queue.add(new Chunk(content, callback));
         startTask();
     }
 
@@ -50,7 +52,8 @@ public final class ChunkHasher {
         int chunkCount = 0;
         for (; chunkCount < MAX_CHUNKS_PER_TASK && !queue.isEmpty(); chunkCount++) {
             Chunk chunk = queue.remove();
-            hasher.update(chunk.bytes);
+            chunk.content.forEachPart(hasher::update);
+            chunk.content.release();
             loop.execute(chunk.callback);
         }
         return chunkCount;

@@ -2,6 +2,7 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.WriteResult;
 import java.util.ArrayList;
@@ -14,9 +15,9 @@ import java.util.function.Consumer;
 public final class ChunkedUpload {
     private static final class Chunk {
         final List<Consumer<WriteResult>> callbacks = new ArrayList<>(1);
-        final byte[] content;
+        final Payload content;
 
-        Chunk(byte[] content) {
+        Chunk(Payload content) {
             this.content = content;
         }
     }
@@ -67,7 +68,7 @@ public final class ChunkedUpload {
     }
 
     /** Adds a chunk with an aligned offset and the right length. */
-    public void addChunk(long offset, byte[] content, Consumer<WriteResult> callback) {
+    public void addChunk(long offset, Payload content, Consumer<WriteResult> callback) {
         if (result != WriteResult.OK || (offset < submittedBytes && !chunks.containsKey(offset))) {
             callback.accept(result);
             return;
@@ -75,7 +76,7 @@ public final class ChunkedUpload {
         chunks.computeIfAbsent(offset, key -> new Chunk(content)).callbacks.add(callback);
         for (Chunk next = chunks.get(submittedBytes); next != null; next = chunks.get(submittedBytes)) {
             long chunkOffset = submittedBytes;
-            submittedBytes += next.content.length;
+            submittedBytes += next.content.getLength();
             upload.writeChunk(next.content, chunkResult -> completeChunk(chunkOffset, chunkResult));
         }
     }
@@ -102,7 +103,7 @@ public final class ChunkedUpload {
         }
         Chunk chunk = chunks.remove(offset);
         if (chunk != null) {
-            writtenBytes += chunk.content.length;
+            writtenBytes += chunk.content.getLength();
             chunk.callbacks.forEach(callback -> callback.accept(WriteResult.OK));
         }
     }

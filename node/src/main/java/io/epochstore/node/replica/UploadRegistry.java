@@ -77,7 +77,7 @@ public final class UploadRegistry {
                 chunk.uploadId(),
                 uploadId -> new Entry(new ChunkedUpload(context.store(), chunk.digest(), chunk.size())));
         entry.lastChunkNanos = context.loop().readNanos();
-        entry.upload.addChunk(chunk.offset(), chunk.content(), result -> {
+        entry.upload.addChunk(chunk.offset(), chunk.payload(), result -> {
             if (result == WriteResult.OK) {
                 responder.accept(Response.DONE);
             } else {
@@ -101,7 +101,7 @@ public final class UploadRegistry {
                 && chunk.offset() >= 0
                 && chunk.offset() < chunk.size()
                 && chunk.offset() % Limits.CHUNK_BYTES == 0
-                && chunk.content().length == ChunkedUpload.getChunkLength(chunk.size(), chunk.offset());
+                && chunk.payload().getLength() == ChunkedUpload.getChunkLength(chunk.size(), chunk.offset());
         if (!isWellFormed
                 || (upload != null
                         && (upload.getSize() != chunk.size()
@@ -110,7 +110,11 @@ public final class UploadRegistry {
             return view.createFailure(
                     ErrorCode.INVALID_REQUEST,
                     "invalid chunk of uploadId=%d: size=%d, offset=%d, length=%d"
-                            .formatted(chunk.uploadId(), chunk.size(), chunk.offset(), chunk.content().length));
+                            .formatted(
+                                    chunk.uploadId(),
+                                    chunk.size(),
+                                    chunk.offset(),
+                                    chunk.payload().getLength()));
         }
         if (upload == null && chunk.offset() / Limits.CHUNK_BYTES >= Limits.UPLOAD_WINDOW_CHUNKS) {
             return view.createFailure(ErrorCode.CONTENT_NEEDED, "uploadId=%d was dropped".formatted(chunk.uploadId()));

@@ -2,6 +2,7 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -49,15 +50,15 @@ public final class WriteHandler {
     }
 
     public void handlePut(Put request, Consumer<Response> responder) {
-        byte[] content = request.content();
-        if (content.length > Limits.CHUNK_BYTES) {
+        Payload content = request.payload();
+        if (content.getLength() > Limits.CHUNK_BYTES) {
             responder.accept(context.view()
                     .createFailure(
                             ErrorCode.TOO_LARGE,
                             "size=%d exceeds the limit of %d bytes for one message"
-                                    .formatted(content.length, Limits.CHUNK_BYTES)));
-        } else if (content.length <= Limits.MAX_INLINE_BYTES) {
-            putVerified(request, Digest.compute(content), responder);
+                                    .formatted(content.getLength(), Limits.CHUNK_BYTES)));
+        } else if (content.getLength() <= Limits.MAX_INLINE_BYTES) {
+            putVerified(request, Digest.compute(content.toArray()), responder);
         } else {
             context.loop().offload(() -> Digest.compute(content), digest -> putVerified(request, digest, responder));
         }
@@ -77,8 +78,9 @@ public final class WriteHandler {
             context.store()
                     .appendBlob(
                             digest,
-                            request.content(),
-                            beginAcknowledgment(request.epoch(), request.content().length, isPresent, responder));
+                            request.payload(),
+                            beginAcknowledgment(
+                                    request.epoch(), request.payload().getLength(), isPresent, responder));
         });
     }
 

@@ -64,7 +64,7 @@ final class BatchTransfer {
     private void storeBlobs(List<Blob> blobs, Countdown countdown) {
         for (Blob blob : route.isStorable() ? blobs : List.<Blob>of()) {
             countdown.increment();
-            route.context().store().appendBlob(blob.digest(), blob.content(), blobResult -> {
+            route.context().store().appendBlob(blob.digest(), blob.payload(), blobResult -> {
                 if (blobResult == WriteResult.OK) {
                     route.observer().recordStoredBytes(blob.content().length);
                 } else {

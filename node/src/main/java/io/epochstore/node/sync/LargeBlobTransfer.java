@@ -1,6 +1,7 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.LogPage;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.node.replica.ChunkedUpload;
@@ -51,7 +52,7 @@ final class LargeBlobTransfer {
             route.sendRequest(new Read(0, entry.digest(), offset, length), response -> {
                 completion.run();
                 if (response instanceof Content content && content.bytes().length == length && !isFinished) {
-                    writeChunk(offset, content.bytes());
+                    writeChunk(offset, content.payload());
                 } else {
                     abort(WriteResult.OK);
                 }
@@ -59,11 +60,11 @@ final class LargeBlobTransfer {
         });
     }
 
-    private void writeChunk(long offset, byte[] bytes) {
+    private void writeChunk(long offset, Payload content) {
         ChunkedUpload target =
                 upload != null ? upload : new ChunkedUpload(route.context().store(), entry.digest(), entry.size());
         upload = target;
-        target.addChunk(offset, bytes, result -> {
+        target.addChunk(offset, content, result -> {
             if (result != WriteResult.OK || !route.isStorable()) {
                 abort(result);
             } else if (target.isComplete() && !isFinished) {

@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
@@ -131,9 +132,9 @@ public final class LogServer {
                 blobs.add(new Blob(digests.get(index), found.payload()));
             }
         }
-        Response response = new Blobs(blobs);
+        Blobs response = new Blobs(blobs);
         if (Arrays.asList(results).contains(ReadResult.Miss.OVERLOADED)) {
-            response.release();
+            response.forEachPayload(Payload::release);
             return context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full");
         }
         return response;

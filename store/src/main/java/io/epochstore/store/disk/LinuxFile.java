@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -10,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
@@ -170,7 +172,12 @@ final class LinuxFile implements DiskFile {
 
     @Override
     public void write(long position, byte[]... parts) throws IOException {
-        PartCursor cursor = new PartCursor(parts);
+        write(position, Arrays.stream(parts).map(Payload::new).toList());
+    }
+
+    @Override
+    public void write(long position, List<Payload> parts) throws IOException {
+        PayloadCursor cursor = new PayloadCursor(parts);
         long next = position;
         if (isMostlyLargeParts(parts, cursor.getRemainingBytes()) && openDirectDescriptor()) {
             // A partial block at either end goes through the page cache, which merges it with the adjacent record.
@@ -181,10 +188,10 @@ final class LinuxFile implements DiskFile {
     }
 
     /** Whether a write should bypass the page cache, where it would cost CPU time and displace many small blobs. */
-    private static boolean isMostlyLargeParts(byte[][] parts, long totalBytes) {
+    private static boolean isMostlyLargeParts(List<Payload> parts, long totalBytes) {
         long largeBytes = 0;
-        for (byte[] part : parts) {
-            largeBytes += part.length >= MIN_DIRECT_PART_BYTES ? part.length : 0;
+        for (Payload part : parts) {
+            largeBytes += part.getLength() >= MIN_DIRECT_PART_BYTES ? part.getLength() : 0;
         }
         return largeBytes > totalBytes / 8 * 7 && largeBytes > 0;
     }
@@ -202,7 +209,7 @@ final class LinuxFile implements DiskFile {
     }
 
     /** Writes whole blocks, and returns the position after them. */
-    private long writeDirect(PartCursor cursor, long position, long byteCount) throws IOException {
+    private long writeDirect(PayloadCursor cursor, long position, long byteCount) throws IOException {
         MemorySegment buffer = SCRATCH.get().getDirectBuffer();
         for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
             int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
@@ -223,7 +230,7 @@ final class LinuxFile implements DiskFile {
     }
 
     /** Writes through the page cache, and returns the position after the bytes. */
-    private long writeBuffered(PartCursor cursor, long position, long byteCount) throws IOException {
+    private long writeBuffered(PayloadCursor cursor, long position, long byteCount) throws IOException {
         boolean isLarge = byteCount > WRITE_UNIT_BYTES;
         for (long next = position; next < position + byteCount; ) {
             int unitRemainder = WRITE_UNIT_BYTES - (isLarge ? (int) (next % WRITE_UNIT_BYTES) : 0);

@@ -3,7 +3,7 @@ package io.epochstore.store.disk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
-/** Copies consecutive bytes between a list of arrays and a native buffer. */
+/** Copies consecutive bytes from a native buffer to a list of arrays. */
 final class PartCursor {
     private final byte[][] parts;
     private int partIndex;
@@ -22,22 +22,10 @@ final class PartCursor {
     }
 
     void copyFromBuffer(MemorySegment buffer, int length) {
-        copyBytes(buffer, length, true);
-    }
-
-    void copyToBuffer(MemorySegment buffer, int length) {
-        copyBytes(buffer, length, false);
-    }
-
-    private void copyBytes(MemorySegment buffer, int length, boolean isFromBuffer) {
         for (int offset = 0; offset < length; ) {
             byte[] part = parts[partIndex];
             int count = Math.min(length - offset, part.length - partOffset);
-            if (isFromBuffer) {
-                MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, offset, part, partOffset, count);
-            } else {
-                MemorySegment.copy(part, partOffset, buffer, ValueLayout.JAVA_BYTE, offset, count);
-            }
+            MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, offset, part, partOffset, count);
             offset += count;
             partOffset += count;
             if (partOffset == part.length) {

@@ -1,6 +1,7 @@
 package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,9 +27,9 @@ public final class Bytes {
         return (int) checksum.getValue();
     }
 
-    static int computeChecksum(ByteBuffer bytes) {
+    static int computeChecksum(Payload content) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
+        content.forEachPart(checksum::update);
         return (int) checksum.getValue();
     }
 

@@ -4,10 +4,10 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +63,13 @@ public final class RecordFormat {
         return (long) chunkIndex * (HEADER_BYTES + Limits.CHUNK_BYTES);
     }
 
-    public byte[] encodeBlobHeader(Copy copy, Content content) {
-        return encodeHeader(copy.segmentId(), copy.offset(), copy.digest(), copy.sequence(), content);
+    public Payload encodeBlobHeader(Copy copy, Payload content, long writeTimeMillis) {
+        return encodeHeader(copy.segmentId(), copy.offset(), copy.digest(), copy.sequence(), content, writeTimeMillis);
     }
 
-    public byte[] encodeChunkHeader(Digest digest, int chunkIndex, Content content) {
-        return encodeHeader(Copy.NO_SEGMENT, getChunkPosition(chunkIndex), digest, chunkIndex, content);
+    public Payload encodeChunkHeader(Digest digest, int chunkIndex, Payload content, long writeTimeMillis) {
+        return encodeHeader(
+                Copy.NO_SEGMENT, getChunkPosition(chunkIndex), digest, chunkIndex, content, writeTimeMillis);
     }
 
     /** Reads one chunk of {@code copy}; a blob in a segment has only chunk 0. Returns null if it is damaged. */
@@ -86,19 +87,21 @@ public final class RecordFormat {
     /** As {@link #readChunk}, into a buffer. */
     public @Nullable Payload readChunkToBuffer(DiskFile file, Copy copy, int chunkIndex) {
         byte[] headerBytes = new byte[HEADER_BYTES];
-        ByteBuf content;
+        Payload content;
         try {
-            content = file.readToBuffer(
-                    copy.offset() + getChunkPosition(chunkIndex), headerBytes, getChunkLength(copy.size(), chunkIndex));
+            content = new Payload(List.of(file.readToBuffer(
+                    copy.offset() + getChunkPosition(chunkIndex),
+                    headerBytes,
+                    getChunkLength(copy.size(), chunkIndex))));
         } catch (IOException e) {
             return null;
         }
         Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
-        if (header == null || header.contentChecksum() != Bytes.computeChecksum(content.nioBuffer())) {
+        if (header == null || header.contentChecksum() != Bytes.computeChecksum(content)) {
             content.release();
             return null;
         }
-        return new Payload(content);
+        return content;
     }
 
     /** Reads a blob in a segment without blocking. Returns null if it is damaged or not in the page cache. */
@@ -150,18 +153,18 @@ public final class RecordFormat {
         return isExpected ? header : null;
     }
 
-    private byte[] encodeHeader(int segmentId, long position, Digest digest, long sequence, Content content) {
-        byte[] bytes = content.bytes();
+    private Payload encodeHeader(
+            int segmentId, long position, Digest digest, long sequence, Payload content, long writeTimeMillis) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(marker)
                 .position(CHECKED_OFFSET)
-                .putInt(getType(segmentId) << LENGTH_BITS | bytes.length)
-                .putInt(Bytes.computeChecksum(bytes, 0, bytes.length))
+                .putInt(getType(segmentId) << LENGTH_BITS | content.getLength())
+                .putInt(Bytes.computeChecksum(content))
                 .putLong(sequence)
-                .putLong(content.writeTimeMillis());
+                .putLong(writeTimeMillis);
         Bytes.putDigest(header, digest);
-        return header.putInt(4, computeHeaderChecksum(header.array(), 0, segmentId, position))
-                .array();
+        header.putInt(4, computeHeaderChecksum(header.array(), 0, segmentId, position));
+        return new Payload(header.array());
     }
 
     private int computeHeaderChecksum(byte[] bytes, int offset, int segmentId, long position) {
