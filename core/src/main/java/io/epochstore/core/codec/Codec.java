@@ -3,9 +3,10 @@ package io.epochstore.core.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /** A binary encoding of {@code T}. {@link Codecs} derives one from a type's declaration. */
-public interface Codec<T> {
+public interface Codec<T extends @Nullable Object> {
     void write(ByteBuf output, T value);
 
     /** Reads one value. Callers outside this package use {@link #decode(ByteBuf)}, which validates the input. */

@@ -6,6 +6,7 @@ import io.epochstore.core.Payload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a {@link Codec} from a type's declaration, so that each format is written down once.
@@ -56,9 +58,30 @@ public final class Codecs {
                             input -> new Digest(
                                     input.readLong(), input.readLong(), input.readLong(), input.readLong())));
 
+    private static final ClassValue<Codec<?>> RECORD_CODECS = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return RecordCodecGenerator.generateCodec(type);
+        }
+    };
+
+    /** The compiler takes the components of a constant record for constants, and so inlines these functions. */
+    private record FunctionCodec<T extends @Nullable Object>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader)
+            implements Codec<T> {
+        @Override
+        public void write(ByteBuf output, T value) {
+            writer.accept(output, value);
+        }
+
+        @Override
+        public T read(ByteBuf input) {
+            return reader.apply(input);
+        }
+    }
+
     private Codecs() {}
 
-    /** Returns a new codec of a record, enum or sealed interface. Keep it in a constant: derivation is slow. */
+    /** Returns the codec of a record, enum or sealed interface. Keep it in a constant: derivation is slow. */
     @SuppressWarnings("unchecked")
     public static <T> Codec<T> derive(Class<T> type) {
         return (Codec<T>) deriveUntyped(type);
@@ -70,11 +93,26 @@ public final class Codecs {
         return (Codec<Object>) (scalar != null ? scalar : deriveComposite(type));
     }
 
+    static Codec<?> deriveComponent(RecordComponent component) {
+        Codec<Object> codec = deriveUntyped(component.getGenericType());
+        if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+            return codec;
+        }
+        return new FunctionCodec<@Nullable Object>(
+                (output, value) -> {
+                    output.writeBoolean(value != null);
+                    if (value != null) {
+                        codec.write(output, value);
+                    }
+                },
+                input -> input.readBoolean() ? codec.read(input) : null);
+    }
+
     private static Codec<?> deriveComposite(Type type) {
         return switch (type) {
             case Class<?> payloadType
             when payloadType == Payload.class -> create(Codecs::writePayload, Codecs::readPayload);
-            case Class<?> recordType when recordType.isRecord() -> new RecordCodec(recordType);
+            case Class<?> recordType when recordType.isRecord() -> RECORD_CODECS.get(recordType);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
             case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType);
             case ParameterizedType list
@@ -133,17 +171,7 @@ public final class Codecs {
     }
 
     private static <T> Codec<T> create(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
-        return new Codec<>() {
-            @Override
-            public void write(ByteBuf output, T value) {
-                writer.accept(output, value);
-            }
-
-            @Override
-            public T read(ByteBuf input) {
-                return reader.apply(input);
-            }
-        };
+        return new FunctionCodec<>(writer, reader);
     }
 
     private static void writeBytes(ByteBuf output, byte[] bytes) {
