@@ -32,6 +32,9 @@ public interface BlobStore {
 
     CopyState getCopyState(Digest digest);
 
+    /** Returns a number that rises whenever some copy stops being {@link CopyState#DURABLE}. */
+    long getRemovalCount();
+
     /** Returns the size of a durable or damaged copy, or -1. */
     long getBlobSize(Digest digest);
 

@@ -146,6 +146,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public long getRemovalCount() {
+        return index.getRemovalCount();
+    }
+
+    @Override
     public long getBlobSize(Digest digest) {
         Copy copy = index.findCopy(digest);
         return copy == null ? -1 : copy.size();

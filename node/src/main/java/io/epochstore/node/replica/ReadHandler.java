@@ -29,18 +29,31 @@ public final class ReadHandler {
     /** A copy can appear between a miss and the "absent" check. This bounds how often the read then starts again. */
     private static final int MAX_ATTEMPTS = 3;
 
+    private static final int CACHE_BYTES = 32 << 20;
+
     private final NodeContext context;
+    private final HotBlobCache cache;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
 
     public ReadHandler(NodeContext context, TrafficMeter meter, LongConsumer latencyListener) {
         this.context = context;
+        this.cache = new HotBlobCache(
+                CACHE_BYTES / HotBlobCache.PAGE_BYTES,
+                context.store()::getRemovalCount,
+                digest -> context.store().getCopyState(digest) == CopyState.DURABLE);
         this.meter = meter;
         this.latencyListener = latencyListener;
     }
 
     public void handleReadInline(ReadInline request, Consumer<Response> responder) {
-        new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, true, responder).readCopy();
+        byte[] content = cache.findBlob(request.digest());
+        if (content == null) {
+            new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, true, responder).readCopy();
+        } else {
+            recordRead(content.length, 0);
+            responder.accept(new Content(context.view().getReportedEpoch(), content.length, content));
+        }
     }
 
     public void handleRead(Read request, Consumer<Response> responder) {
@@ -83,6 +96,13 @@ public final class ReadHandler {
         });
     }
 
+    private void recordRead(int byteCount, long latencyNanos) {
+        meter.recordRequest(byteCount, latencyNanos);
+        if (byteCount <= Limits.MAX_INLINE_BYTES) {
+            latencyListener.accept(latencyNanos);
+        }
+    }
+
     private final class PendingRead implements Consumer<ReadResult> {
         private final long epoch;
         private final Digest digest;
@@ -122,10 +142,9 @@ public final class ReadHandler {
         public void accept(ReadResult result) {
             switch (result) {
                 case ReadResult.Found(long size, Payload payload) -> {
-                    long latencyNanos = context.loop().readNanos() - startNanos;
-                    meter.recordRequest(payload.getLength(), latencyNanos);
-                    if (payload.getLength() <= Limits.MAX_INLINE_BYTES) {
-                        latencyListener.accept(latencyNanos);
+                    recordRead(payload.getLength(), context.loop().readNanos() - startNanos);
+                    if (isWholeBlobOnly && size <= maxLength) {
+                        cache.recordRead(digest, payload.toArray());
                     }
                     responder.accept(new Content(context.view().getReportedEpoch(), size, payload));
                 }

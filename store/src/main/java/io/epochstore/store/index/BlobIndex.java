@@ -33,6 +33,7 @@ public final class BlobIndex {
     private long version;
     private long activationVersion;
     private long removalVersion;
+    private long removalCount;
 
     BlobIndex(PagePool pool, long hashKey, Checkpoint checkpoint) {
         this.pool = pool;
@@ -125,6 +126,7 @@ public final class BlobIndex {
         PartitionLog log = getOrCreatePartition(getPartitionId(copy.digest())).log;
         log.setDamaged(log.findIndex(copy.digest()), true);
         version++;
+        removalCount++;
     }
 
     /** Removes a listed copy, and the cursors that may have passed it. */
@@ -142,6 +144,7 @@ public final class BlobIndex {
             return null;
         }
         removalVersion = ++version;
+        removalCount++;
         putPartition(new Partition(partitionId, createLog(0), sequenceLimit, version));
         return released.log;
     }
@@ -232,6 +235,11 @@ public final class BlobIndex {
 
     public long getVersion() {
         return version;
+    }
+
+    /** Counts the releases and the copies found damaged, which are the only ways for an intact copy to leave. */
+    public long getRemovalCount() {
+        return removalCount;
     }
 
     /** Returns the version that must be durable before the space of any unlisted copy is reclaimed. */
