@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's copies in the order of their sequences. It is both the digest log and the index by digest. */
 public final class PartitionLog {
-    /** A larger table catches up by this many entries per append, so that growth never pauses the loop. */
-    private static final int REHASH_STEP = 16;
+    /**
+     * A larger table catches up by this many entries per append, so that growth never pauses the loop. In much smaller
+     * steps, the table would have left the CPU's cache before each one.
+     */
+    private static final int REHASH_STEP = 512;
 
     private final PagePool pool;
     private final long hashKey;
