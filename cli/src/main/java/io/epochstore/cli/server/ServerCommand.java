@@ -2,6 +2,7 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.training.ClassInitializer;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class ServerCommand extends ProcessCommand {
                                 .map(port -> node.listenHost() + ":" + port)));
         Map<String, Callable<Supervisor.Server>> starters = new LinkedHashMap<>();
         nodes.forEach(node -> starters.put(node.name(), () -> {
+            ClassInitializer.initializeNodeClasses();
             NodeProcess process = NodeProcess.start(node);
             return new Supervisor.Server(node.name(), process, process::awaitTermination);
         }));

@@ -27,6 +27,7 @@ public final class ServerTraining {
     private ServerTraining() {}
 
     public static void main(String[] arguments) throws IOException {
+        ClassInitializer.initializeNodeClasses();
         Path directory = Files.createTempDirectory("epochstore-training-");
         try (var cluster = new TrainingCluster(directory);
                 AdminClient admin = cluster.startLedger(Settings.DEFAULTS.withValue("down_timeout", "1s"))) {
@@ -39,7 +40,8 @@ public final class ServerTraining {
                     STEP_TIMEOUT,
                     () -> admin.listNodes().size() == NODE_NAMES.size());
             admin.runOperation(OperationType.ADD, NODE_NAMES.subList(0, INITIAL_NODE_COUNT), STEP_TIMEOUT);
-            try (var _ = new TrainingLoad(seeds, cluster.getHttpUrl("node-1"))) {
+            try (var _ = new TrainingLoad(seeds, cluster.getHttpUrl("node-1"));
+                    var _ = new SustainedLoad(seeds, admin)) {
                 runEvents(cluster, admin);
             }
         } finally {
