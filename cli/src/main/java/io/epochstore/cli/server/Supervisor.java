@@ -56,6 +56,10 @@ final class Supervisor {
         try {
             Server server = starter.call();
             servers.add(server);
+            if (servers.size() == 1) {
+                // The first young collection would copy what the start has left, for 30 ms and under load.
+                System.gc();
+            }
             LOG.info("started name={} pid={}", name, ProcessHandle.current().pid());
             server.termination.call().ifPresent(error -> reportFailure(name, error));
             closeServer(server);
