@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
 
 /** The operations whose intended start was in one second. Latencies are those of correct answers, in microseconds. */
 public final class SecondStatistics {
@@ -25,8 +24,9 @@ public final class SecondStatistics {
     public record Snapshot(
             long offeredCount, long permittedCount, long maxStartDelayMicros, Map<OperationKind, byte[]> latencies) {}
 
+    /** Returns a histogram that grows with its highest value. A packed one would throw an exception at each growth. */
     public static Histogram createHistogram() {
-        return new PackedHistogram(MAX_LATENCY_MICROS, 2);
+        return new Histogram(2);
     }
 
     /** Counts an operation that the generator started {@code startDelayNanos} after its intended start. */
