@@ -32,7 +32,7 @@ public final class WriteOperation extends Operation {
     /** A write that makes no progress gets the deadline of a blob of at most this size. */
     private static final long MAX_STALL_BYTES = 32 << 20;
 
-    private static final long MIN_BACKLOG_CHARGE_BYTES = 4 << 10;
+    private static final long MIN_BACKLOG_CHARGE_BYTES = 16 << 10;
     private static final long MAX_BACKLOG_CHARGE_BYTES = 2 << 20;
 
     final Digest digest;
