@@ -44,7 +44,8 @@ final class NodeSettings extends ProcessSettings {
             paramLabel = "SIZE",
             converter = Parsers.ByteCountConverter.class,
             description = "The most that it stores, and its weight. Default: the size of the file system.")
-    long capacityBytes;
+    @Nullable
+    Long capacityBytes;
 
     @Option(names = "--gateway-threads", paramLabel = "N", description = "The threads that serve HTTP. Default: 1.")
     int gatewayThreadCount = 1;
@@ -54,6 +55,9 @@ final class NodeSettings extends ProcessSettings {
         if (address.equals("0.0.0.0") || address.equals("::")) {
             throw new CommandException(
                     ExitCode.USAGE, "others cannot reach the address %s; set advertise".formatted(address));
+        }
+        if (capacityBytes != null && capacityBytes == 0) {
+            throw new CommandException(ExitCode.USAGE, "capacity is 0; omit it to use the whole file system");
         }
         return new NodeProcessConfig(
                 getClusterId(),
@@ -66,7 +70,7 @@ final class NodeSettings extends ProcessSettings {
                 address,
                 Objects.requireNonNullElse(rpcPort, httpPort == 0 ? 0 : httpPort + 1),
                 httpPort,
-                capacityBytes,
+                Objects.requireNonNullElse(capacityBytes, 0L),
                 gatewayThreadCount,
                 loadCredentials(),
                 isInsecureAllowed);
