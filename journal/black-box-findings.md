@@ -48,6 +48,8 @@ records were therefore also checked with stricter rules, by scripts that are not
 | `accepted-in-history` | It trusts the answer's epoch, and takes any `cancel` to satisfy an `add` or `resume`, although a cancelled one has work left | The epoch is at least any reported before the request, and the `cancel` was of a removal | Holds for all 17 requests without an entry |
 | Availability of a retired node | The exemption starts at the request, although the node serves until `retire_done` | It starts at the last fresh answer before that epoch | No failure |
 
+Both stricter forms are now the committed checks, and the three records from separate machines pass them.
+
 These promises have no black-box check: that a short pause moves no data, the repair budgets, that `safe_to_stop` is withdrawn,
 `declare-loss`, damaged records, and those that the check's page excludes. `two-copies` samples blobs and counts a silent node as a
 holder, so it does not prove that 2 copies were live.

@@ -60,4 +60,4 @@ fsync above 0.4 s. The test was not changed.
 
 `LedgerSecurityTest` failed once: its change arrived between the first election and the commit of epoch 1, and got a final
 `INVALID_STATE`. The leader now answers as if there were no leader yet, which callers retry. The test was not changed, and
-hits this window only by chance.
+hits this window only by chance; `CoordinatorTest` has a deterministic case.

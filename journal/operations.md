@@ -28,14 +28,15 @@ and the README's cluster commands in a fresh clone, worked as documented.
   After a restart it could not vote, so stopping one more member cost the majority. Now the gap is 32 entries, and the
   timer starts only when the member's own log names it. `MemberLifeCycleTest` sends the leader's calls in that order, and
   fails without the fix. In the source of Ratis 3.3.1, an append without `initializing` is the only call of a leader that
-  starts the timer. It cannot be stopped again, so a member whose configuration entry is then truncated still closes itself.
+  starts the timer. It cannot be stopped again, so a member whose configuration entry is then truncated still closes itself,
+  and exits with an error so that it is restarted.
 - **`status` said `OK` while a ledger member was unreachable.** `GET /v1/cluster` now asks the members, as `ledger members`
   does, and reports `LEDGER_MEMBER_DOWN`. Ratis's own record of its followers needs no call, but only the leader has it.
 - **Progress stayed at 0%** in the dashboard and in `status`: the total was recorded only when an operation was read by ID.
 - The dry run of `add` said "0 partitions", its progress said 30,674 of 16,384, and that of `declare-loss` did not
   mention a loss. A member that had not caught up reported "2 partitions". `node list` lacked the host.
-- Wrong guess in the first runbook: to raise `capacity` with `node patch`. Maintenance needs space for substitutes, so on
-  a full cluster it blocks.
+- Wrong guess in the first runbook: to raise `capacity` with `node patch`. On a full cluster maintenance blocks, and
+  rightly ([review.md](review.md#checked-and-sound)).
 
 ### Not fixed
 

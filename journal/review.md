@@ -24,19 +24,81 @@ the file, but a file system may extend a file before it writes the data.
 A wrong guess: 12 clients were expected to block the full node. Past 48 MiB each connection adds only one chunk, so 12 did
 not, and 40 did.
 
+## Second reading
+
+A second model went through the known weaknesses, the libraries' sources, the planner, the failure detector and the command
+line, and ran the manual's commands.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **A process without a free file descriptor ran protocol code on a second thread.** | If Netty cannot create a socket, it fails the connect on its global executor, and the listener called the response handlers there. | The listener returns to the loop. | None asserts the thread; found in the source |
+| The same shortage stopped a node's writes until a restart. | Any failed open failed the store. | The open waits, which counts as a stall. | `DescriptorLimitTest` |
+| A new blob was reported as "already saved" (HTTP 200), **also without forwarding**. | A retry after a timeout or `NO_QUORUM` found the copy of its own first attempt. | After a failed attempt with content, a write says "new". It may now say so for a duplicate. | `WriteTest.reportsANewBlobAsNew...` |
+| Clients that reset their connections could fill the gateway's heap with existence checks, LFS batches and small uploads. | The reservation and the connection's slot ended with the exchange, and the work went on. | `HttpExchange.retainResources` keeps both. | `HttpServerTest.countsRetainedExchange...` |
+| A Git LFS push could fail while large existence checks held the memory for bodies. | The client repeats a batch request after a network error or 429, but not after 503. | The first 32 KiB of a body need no reservation. | `HttpServerTest.shedsBodies...` |
+| A joining ledger member could exit with status 0, and so stay down. | Ratis closes it if a new leader overwrites its addition, and that was taken for a removal. | It exits with an error. The closing itself remains. | `MemberLifeCycleTest.doesNotCountAsRemoved...` |
+| `ConfirmHeld` could name any size, or another partition's blobs. | No check. The other peer requests already answered out-of-range values. | It is refused. | `StorageNodeTest` |
+| `put` exited with 0 after it had failed to print the digests. | `PrintStream` hides errors. | Exit code 1. | `DataCommandsTest.putFailsIf...` |
+| `capacity = 0` meant the whole file system, and `--check` printed it as the default. | 0 stood for "not set". | It is refused. | Run once |
+| A local cluster could report a starting process as exited. It ended one soak. | Probably a read of `/proc/PID/cmdline` that overlapped an exec: the process had only just begun its log. | The read is repeated until it is stable. | Not reproduced |
+| The manual's `mvn deploy` failed with Maven 3.8. | Its default plugin has another syntax. | The plugin's version is fixed. | Run once |
+
+[soak.md](soak.md) has the two causes of memory growth. The runbooks wrongly said that `resume` is refused until the nodes run
+(it blocks) and that `status` misses a lost member, and did not tell the operator to stop a machine before declaring it lost.
+
+### Assumptions about libraries
+
+| Source | Read | Result |
+|---|---|---|
+| Netty 4.2.21, source jars | `AbstractBootstrap.initAndRegister` | The bug above |
+| | `ServerBootstrapAcceptor` | A failed accept pauses accepting for 1 s, and keeps the port |
+| | `HttpObjectDecoder` | It refuses `Content-Length` with `Transfer-Encoding`, repeated lengths, and a last coding other than `chunked`, so `HttpExchange` may trust either header |
+| | `VoidChannelPromise`, `WriteBufferWaterMark` | A failed write reaches `exceptionCaught`; a channel is writable up to 64 KiB |
+| Netty 4.2.23-SNAPSHOT (`5d67df6`) | `EpollDatagramChannelConfig`, `EpollSocketChannelConfig` | Datagrams are cut at 2,048 bytes, above our 1,350 and their envelope; `TCP_NODELAY` is on by default |
+| | `ByteToMessageDecoder`, `SslHandler` (its timeouts and throw sites only), `unix.Errors` | Errors of decoding arrive as `DecoderException`; a handshake ends after 10 s. `ENOTCONN` is an unchecked exception, which would stop a node; no way to get it on a connected socket was found |
+| | `SingleThreadEventExecutor`, `DefaultPromise` | The task queue is unbounded, so `execute` rejects only after shutdown; listeners nest at most 8 deep |
+| Git LFS 3.8.0 (`70ab27b`) | `tq/api.go`, `tq/transfer_queue.go`, `lfshttp/errors.go` | The bug above. Our error bodies are understood |
+| | `tq/basic_upload.go`, `tq/basic_download.go`, `tq/manifest.go` | A transfer is retried 8 times after any error but an upload's 422. A resumed download needs 206 with `Content-Range`, or 416, as the gateway sends them |
+| | `lfshttp/client.go`, `commands/lockverifier.go` | 30 s of silence end a request. Without a locking API a push does not warn, as the manual had said |
+| Ratis 3.3.1, source jar | `LeaderElection`, `RaftServerImpl` | `NOT_IN_CONF` and a peer's `shouldShutdown` both close the server; only an append without `initializing` starts the timer |
+| | `SegmentedRaftLog`, `SegmentedRaftLogOutputStream` | An entry may exceed the segment size, so segments can be small |
+
+### Checked and sound
+
+- **Maintenance on a full cluster** blocks only while a full replica lacks a blob, which the stop would leave with one live
+  copy. The earlier explanation, that substitutes need space, was wrong: on four full nodes that lacked nothing it completed.
+- **The failure detector and the planner** agree with their pages. No verdict can starve another, since each one that is
+  submitted changes the state.
+- **Rules P1 to P10** are in the classes that [the protocol](../docs/protocol.md#rules) lists.
+- **The deployment and the runbooks** ran with TLS in a private network and mount namespace, without systemd, with
+  `cluster restart` in the place of `ssh`. So did the replacement of the CA and the gossip key.
+
+### Tests that were edited after a failure
+
+| Test | Verdict |
+|---|---|
+| `FollowerAppenderTest`, a third append | As strict: without the lock in `RatisRpc` it still fails (one run) |
+| `MassFailureTest`, the load skips the audited blobs | Sound. `ExistenceCheckTest` now shows that a check with one silent holder of two copies the blob to the third member. Copies by sync or by the planner still fail the audit. That the first failure had this cause cannot be proved any more |
+| `PlannerTest`, exact restore and full target | Edited before their first commit, so git has no earlier form. The first had left out a drain that changes the racks' shares, which now has a test. The second now also checks both nodes' final loads |
+| `SnapshotTest`, 2% loosened to 5% | The bytes grow by 3.9% from week 26 to 52, and by 2.3% in a later half year, in steps that fit names and numbers gaining digits. The 2% now apply to the count of values in the state, and the 5% still to the bytes |
+
 ## Left
 
 - A declared loss of three nodes that are only partitioned can give a false "not found"
   ([simulator-findings.md](simulator-findings.md)). Nodes that stopped answering "absent" when cut off would narrow that,
   but every miss would then fail during a ledger outage.
-- An existence check over HTTP keeps its memory until its timeout if the client resets the connection.
-- A store treats any error of a write except a full disk as a failed disk, "too many open files" included. The node then
-  takes no writes until it restarts.
-- Requests that need the peer role are trusted: `ConfirmHeld`, for example, does not check its entries' sizes.
+- A ledger member without a free file descriptor exits when it next opens a file, and depends on its supervisor. This is
+  from reading, and was not tried.
+- A peer's statements, such as its epoch or its sync reports, are believed. Only their ranges are checked.
+- A new blob can still be reported as saved before, if two replicas get it by sync from the third before the write reaches them.
 - Git LFS gives up on a connection that is silent for 30 s, which the replication of a very large upload can be. The write
-  continues, so a retry finds it saved. This is from the client's documented default, and was not reproduced.
+  continues, so a retry finds it saved.
 
 ## Design
 
 The 40 largest duplicates are constructors, option declarations and test setup, with no logic written twice. Four methods
 had no caller and were removed.
+
+The second reading merged the two `OperationType`s and the options of `server` and `ledger`, and took the node table out of
+`NodeCommand`. The fault tests' set-up stays repeated: it is two fields and one call with different options, and a base
+class would share static state. Five methods of the product have callers only in tests.

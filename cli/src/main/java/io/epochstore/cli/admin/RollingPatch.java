@@ -172,10 +172,10 @@ final class RollingPatch {
         return List.copyOf(processes.keySet());
     }
 
-    /** The request is refused until the nodes run again. */
+    /** Waits for a quorum first, since the command may have restarted a ledger member too. */
     private void resumeNodes(AdminClient client, List<String> names) {
         AtomicReference<String> operationId = new AtomicReference<>("");
-        waitUntil(client, names + " to run again", () -> {
+        waitUntil(client, "the ledger to accept the resume of " + names, () -> {
             boolean isAccepted = isAccepted(client, OperationType.RESUME, names);
             if (isAccepted) {
                 operationId.set(submitOperation(client, OperationType.RESUME, names));
