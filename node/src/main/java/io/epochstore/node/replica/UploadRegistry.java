@@ -33,10 +33,12 @@ public final class UploadRegistry {
     private final NodeContext context;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
     private final EarlyChunks earlyChunks;
+    private final ExpectedBlobs expectedBlobs;
 
     public UploadRegistry(NodeContext context) {
         this.context = context;
         this.earlyChunks = new EarlyChunks(context);
+        this.expectedBlobs = new ExpectedBlobs(context.loop());
     }
 
     public void start() {
@@ -57,9 +59,15 @@ public final class UploadRegistry {
     /** Whether a client is sending {@code digest} now, so that sync need not fetch it. */
     public boolean isReceiving(Digest digest) {
         long nowNanos = context.loop().readNanos();
-        return entries.values().stream()
-                .anyMatch(entry ->
-                        entry.upload.getDigest().equals(digest) && nowNanos - entry.lastChunkNanos < ACTIVE_NANOS);
+        return expectedBlobs.containsDigest(digest)
+                || entries.values().stream()
+                        .anyMatch(entry -> entry.upload.getDigest().equals(digest)
+                                && nowNanos - entry.lastChunkNanos < ACTIVE_NANOS);
+    }
+
+    /** Records that a client was asked for the content of {@code digest}. */
+    void expectContent(Digest digest) {
+        expectedBlobs.addDigest(digest);
     }
 
     void stageChunk(StageChunk chunk, Consumer<Response> responder) {

@@ -95,6 +95,7 @@ public final class WriteHandler {
             } else {
                 ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
                 if (upload == null) {
+                    uploads.expectContent(request.digest());
                     responder.accept(
                             context.view().createFailure(ErrorCode.CONTENT_NEEDED, "no copy or staged upload"));
                 } else {

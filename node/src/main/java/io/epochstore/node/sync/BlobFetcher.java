@@ -115,7 +115,7 @@ public final class BlobFetcher {
             if (job == null) {
                 boolean isLarge = entry.size() > Limits.CHUNK_BYTES;
                 if (context.store().getCopyState(entry.digest()) == CopyState.PENDING
-                        || (isLarge && isReceiving.test(entry.digest()))) {
+                        || (entry.size() > Limits.MAX_INLINE_BYTES && isReceiving.test(entry.digest()))) {
                     continue;
                 }
                 job = batch != null && batch.hasRoomFor(entry) ? batch : new Job(partition, firstSourceId, isRepair);
