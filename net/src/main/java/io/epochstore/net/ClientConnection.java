@@ -8,6 +8,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.net.security.ClientCredentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -53,8 +54,12 @@ final class ClientConnection extends FramedConnection {
     private @Nullable Failure closeFailure;
 
     ClientConnection(
-            NettyEventLoop loop, NettyTransport transport, Endpoint target, @Nullable ClientConnection predecessor) {
-        super(loop);
+            NettyEventLoop loop,
+            NettyTransport transport,
+            Endpoint target,
+            Lane lane,
+            @Nullable ClientConnection predecessor) {
+        super(loop, lane == Lane.STREAM);
         this.transport = transport;
         this.target = target;
         backoffNanos = Math.clamp(
@@ -227,7 +232,7 @@ final class ClientConnection extends FramedConnection {
             return;
         }
         new Bootstrap()
-                .group(loop.getNettyLoop())
+                .group(hasSocketThread ? loop.getSocketThreads() : loop.getNettyLoop())
                 .channel(NettyEventLoop.getSocketChannelType())
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
@@ -242,7 +247,7 @@ final class ClientConnection extends FramedConnection {
                                             .getSslContext()
                                             .newHandler(channel.alloc(), target.host(), target.port()));
                         }
-                        channel.pipeline().addLast(ClientConnection.this);
+                        attachTo(channel);
                     }
                 })
                 .localAddress(transport.getLocalAddress())

@@ -57,11 +57,8 @@ final class FrameQueue {
 
     /** Removes the next bytes, as a direct buffer that the caller must release. The queue is not empty. */
     ByteBuf removeBuffer() {
-        if (parts.isEmpty()) {
-            closeSharedBuffer();
-        }
-        if (parts.getFirst().isDirect()) {
-            return parts.removeFirst();
+        if (parts.isEmpty() || parts.getFirst().isDirect()) {
+            return removePart();
         }
         int pieceBytes = computePieceBytes();
         ByteBuf piece = ByteBufAllocator.DEFAULT.directBuffer(pieceBytes, pieceBytes);
@@ -73,6 +70,14 @@ final class FrameQueue {
             }
         }
         return piece;
+    }
+
+    /** As {@link #removeBuffer}, but leaves the copying of heap content to the channel. */
+    ByteBuf removePart() {
+        if (parts.isEmpty()) {
+            closeSharedBuffer();
+        }
+        return parts.removeFirst();
     }
 
     /** Returns how many bytes of the leading heap parts go into one piece. */

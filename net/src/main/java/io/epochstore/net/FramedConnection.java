@@ -9,9 +9,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -34,7 +36,13 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private static final int MAX_CHAINED_READS = 1024;
 
+    /** How much a socket thread is given in advance, so that it does not wait for the loop. */
+    private static final WriteBufferWaterMark SOCKET_THREAD_WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
     final NettyEventLoop loop;
+
+    /** Whether another thread copies, encrypts and sends the output. This handler runs on the loop in either case. */
+    final boolean hasSocketThread;
 
     private final Runnable flushTask = this::flushOutput;
     private final FrameQueue output = new FrameQueue();
@@ -47,8 +55,18 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     private boolean isInputDiscarded;
     private boolean isClosed;
 
-    FramedConnection(NettyEventLoop loop) {
+    FramedConnection(NettyEventLoop loop, boolean hasSocketThread) {
         this.loop = loop;
+        this.hasSocketThread = hasSocketThread;
+    }
+
+    final void attachTo(Channel channel) {
+        if (hasSocketThread) {
+            channel.config().setWriteBufferWaterMark(SOCKET_THREAD_WATER_MARK);
+            channel.pipeline().addLast(new LoopRelay(this));
+        } else {
+            channel.pipeline().addLast(this);
+        }
     }
 
     abstract int getMaxInputFrameBytes();
@@ -256,12 +274,20 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             }
             // The head of a frame leaves in one system call with the direct buffer that holds its content.
             do {
-                ByteBuf buffer = output.removeBuffer();
+                ByteBuf buffer = hasSocketThread ? output.removePart() : output.removeBuffer();
                 int byteCount = buffer.readableBytes();
                 flushedBytes += byteCount;
-                context.write(buffer).addListener(_ -> loop.runGuarded(() -> addUnsentBytes(-byteCount)));
+                context.write(buffer).addListener(_ -> runOnLoop(() -> addUnsentBytes(-byteCount)));
             } while (!output.isEmpty() && context.channel().isWritable());
             context.flush();
+        }
+    }
+
+    private void runOnLoop(Runnable task) {
+        if (hasSocketThread) {
+            loop.execute(task);
+        } else {
+            loop.runGuarded(task);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +45,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
     private static final int WORKER_THREAD_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+    private static final int SOCKET_THREAD_COUNT = ReplicaSet.SIZE;
     private static final int RESOLVER_THREAD_COUNT = 4;
     private static final long THREAD_KEEP_ALIVE_SECONDS = 30;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+    private final String threadName;
     private final IoEventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
     private final ExecutorService workers;
@@ -54,6 +58,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RandomGenerator random =
             new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+
+    private @Nullable IoEventLoopGroup socketThreads;
 
     /**
      * Creates a loop.
@@ -63,10 +69,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      */
     public NettyEventLoop(String threadName, Consumer<Throwable> uncaughtExceptionHandler) {
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
-        group = new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory(threadName, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        this.threadName = threadName;
+        group = createGroup(threadName, 1);
         nettyLoop = group.next();
         workers = createPool(threadName + "-worker", WORKER_THREAD_COUNT);
         resolvers = createPool(threadName + "-resolver", RESOLVER_THREAD_COUNT);
@@ -87,6 +91,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Returns the Netty loop, so that other channels can share this thread. */
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
+    }
+
+    /** Returns threads for sockets whose traffic would saturate the loop. They end after it. Called on the loop. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    IoEventLoopGroup getSocketThreads() {
+        if (socketThreads == null) {
+            IoEventLoopGroup threads = createGroup(threadName + "-socket", SOCKET_THREAD_COUNT);
+            group.terminationFuture()
+                    .addListener(_ -> threads.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+            socketThreads = threads;
+        }
+        return socketThreads;
     }
 
     public boolean isInLoop() {
@@ -160,6 +176,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
         workers.shutdown();
         resolvers.shutdown();
+    }
+
+    private static IoEventLoopGroup createGroup(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     private <T> void offloadTo(Executor executor, Supplier<T> work, Consumer<T> callback) {

@@ -11,6 +11,7 @@ import io.epochstore.net.security.ClientCredentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,7 @@ public final class NettyTransport implements Transport {
 
     private final NettyEventLoop loop;
     private final @Nullable ClientCredentials credentials;
-    private final Map<Endpoint, ClientConnection> interactiveConnections = new HashMap<>();
-    private final Map<Endpoint, ClientConnection> bulkConnections = new HashMap<>();
+    private final Map<Lane, Map<Endpoint, ClientConnection>> connectionsByLane = new EnumMap<>(Lane.class);
     private final List<ClientConnection> activeConnections = new ArrayList<>();
     private final @Nullable InetSocketAddress localAddress;
     private @Nullable UUID clusterId;
@@ -67,10 +67,10 @@ public final class NettyTransport implements Transport {
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         long nowNanos = loop.readNanos();
-        Map<Endpoint, ClientConnection> connections = lane == Lane.BULK ? bulkConnections : interactiveConnections;
+        Map<Endpoint, ClientConnection> connections = connectionsByLane.computeIfAbsent(lane, _ -> new HashMap<>());
         ClientConnection connection = connections.get(target);
         if (connection == null || connection.isReplaceable(nowNanos)) {
-            connection = new ClientConnection(loop, this, target, connection);
+            connection = new ClientConnection(loop, this, target, lane, connection);
             connections.put(target, connection);
             connection.connect(clusterId, credentials);
         }
@@ -122,7 +122,7 @@ public final class NettyTransport implements Transport {
         List<ClientConnection> dueConnections = new ArrayList<>();
         if (isFullSweep) {
             nextFullSweepNanos = nowNanos + FULL_SWEEP_INTERVAL_NANOS;
-            for (Map<Endpoint, ClientConnection> connections : List.of(interactiveConnections, bulkConnections)) {
+            for (Map<Endpoint, ClientConnection> connections : connectionsByLane.values()) {
                 connections.values().removeIf(connection -> connection.isExpired(nowNanos));
                 dueConnections.addAll(connections.values());
             }
@@ -131,7 +131,7 @@ public final class NettyTransport implements Transport {
         }
         dueConnections.forEach(connection -> connection.checkTimeouts(nowNanos));
         activeConnections.removeIf(ClientConnection::deactivateIfIdle);
-        if (!interactiveConnections.isEmpty() || !bulkConnections.isEmpty()) {
+        if (!connectionsByLane.values().stream().allMatch(Map::isEmpty)) {
             scheduleSweep(nowNanos, nextFullSweepNanos);
         }
         activeConnections.forEach(connection -> scheduleSweep(nowNanos, connection.getNextTimeoutNanos()));

@@ -121,7 +121,7 @@ public final class RpcServer implements AutoCloseable {
         }
         ServerConnection connection = new ServerConnection(loop, this, config, handler, sslHandler);
         connections.add(connection);
-        channel.pipeline().addLast(connection);
+        connection.attachTo(channel);
     }
 
     private void sweepConnections() {

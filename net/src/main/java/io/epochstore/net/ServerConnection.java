@@ -79,7 +79,7 @@ final class ServerConnection extends FramedConnection {
             ServerConfig config,
             RequestHandler handler,
             @Nullable SslHandler sslHandler) {
-        super(loop);
+        super(loop, false);
         this.server = server;
         this.config = config;
         this.handler = handler;

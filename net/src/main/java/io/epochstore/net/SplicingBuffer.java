@@ -30,7 +30,7 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
     static boolean hasBulkContent(Object message) {
         return switch (message) {
             case Response.Content content -> content.payload().getLength() > Limits.MAX_INLINE_BYTES;
-            case BlobRequest.Write write -> write.getLane() == Lane.BULK;
+            case BlobRequest.Write write -> write.getLane() != Lane.INTERACTIVE;
             case BlobRequest.Forward forward -> hasBulkContent(forward.write());
             case Response.Blobs _ -> true;
             default -> false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
@@ -57,7 +58,8 @@ final class RpcFixture implements AutoCloseable {
 
     CompletableFuture<Response> sendRequest(Transport sender, Endpoint target, Request request, Duration timeout) {
         CompletableFuture<Response> future = new CompletableFuture<>();
-        clientLoop.execute(() -> sender.sendRequest(target, Lane.INTERACTIVE, request, timeout.toNanos(), response -> {
+        Lane lane = request instanceof StageChunk ? Lane.STREAM : Lane.INTERACTIVE;
+        clientLoop.execute(() -> sender.sendRequest(target, lane, request, timeout.toNanos(), response -> {
             if (!future.complete(response)) {
                 throw new IllegalStateException("the handler was called twice");
             }

@@ -15,6 +15,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
@@ -38,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -206,6 +208,31 @@ class RpcTest {
         assertThat(responses.stream().map(response -> Digest.compute(((Content) response.join()).bytes())))
                 .containsExactlyElementsOf(
                         contents.stream().map(Digest::compute).toList());
+    }
+
+    @Test
+    void streamsChunksInOrderFromASocketThreadAndReportsItsFailure() {
+        List<Digest> receivedDigests = new CopyOnWriteArrayList<>();
+        Endpoint server = fixture.startServer((request, responder) -> {
+            receivedDigests.add(Digest.compute(((StageChunk) request).payload()));
+            responder.accept(Response.DONE);
+        });
+        List<StageChunk> chunks = IntStream.range(0, 20)
+                .mapToObj(index -> new StageChunk(1, DIGEST, 0, 0, new byte[Limits.CHUNK_BYTES - index]))
+                .toList();
+
+        List<CompletableFuture<Response>> responses = chunks.stream()
+                .map(chunk -> fixture.sendRequest(fixture.transport, server, chunk, TIMEOUT))
+                .toList();
+
+        assertThat(responses).allMatch(response -> response.join().equals(Response.DONE));
+        assertThat(receivedDigests)
+                .isEqualTo(chunks.stream()
+                        .map(chunk -> Digest.compute(chunk.content()))
+                        .toList());
+        fixture.serverLoop.close();
+        assertFailure(
+                fixture.callServer(fixture.transport, server, chunks.getFirst()), ErrorCode.UNREACHABLE, "node-1");
     }
 
     @Test

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
@@ -67,6 +68,14 @@ class SecurityTest {
     void closeFixture() {
         loadedCredentials.forEach(Credentials::close);
         fixture.close();
+    }
+
+    @Test
+    void encryptsOnASocketThread() throws IOException {
+        Request chunk = new StageChunk(1, DIGEST, 0, 0, new byte[Limits.CHUNK_BYTES]);
+
+        assertThat(callWithToken("writer", chunk)).isEqualTo(Response.DONE);
+        assertFailure(callWithToken("unknown", chunk), ErrorCode.UNAUTHORIZED, "token");
     }
 
     @Test

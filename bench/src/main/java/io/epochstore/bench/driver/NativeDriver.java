@@ -20,9 +20,11 @@ import java.util.function.Consumer;
 
 /** The Java client, called directly on its loop. */
 public final class NativeDriver implements BlobDriver {
+    private final EventLoop loop;
     private final ProtocolClient client;
 
     public NativeDriver(EventLoop loop, Transport transport, ClientConfig config) {
+        this.loop = loop;
         this.client = new ProtocolClient(loop, transport, config, _ -> false);
     }
 
@@ -33,7 +35,7 @@ public final class NativeDriver implements BlobDriver {
 
     @Override
     public void putStream(Digest digest, BlobContent content, Consumer<Reply> handler) {
-        client.put(digest, new GeneratedSource(content), result -> handler.accept(convertResult(result)));
+        client.put(digest, new GeneratedSource(loop, content), result -> handler.accept(convertResult(result)));
     }
 
     @Override
@@ -82,7 +84,8 @@ public final class NativeDriver implements BlobDriver {
         return new Reply.Failed(failed.code().name(), failed.message());
     }
 
-    private record GeneratedSource(BlobContent content) implements BlobSource {
+    /** Generates its chunks off the loop, where a file source reads them. */
+    private record GeneratedSource(EventLoop loop, BlobContent content) implements BlobSource {
         @Override
         public long getSize() {
             return content.size();
@@ -90,7 +93,7 @@ public final class NativeDriver implements BlobDriver {
 
         @Override
         public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-            callback.accept(new ChunkResult.Chunk(content.generateBytes(offset, length)));
+            loop.offload(() -> new ChunkResult.Chunk(content.generateBytes(offset, length)), callback);
         }
     }
 }

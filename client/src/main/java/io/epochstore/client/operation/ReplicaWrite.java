@@ -14,7 +14,6 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Done;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Stored;
-import io.epochstore.core.runtime.Lane;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -239,7 +238,7 @@ final class ReplicaWrite {
         public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
             StageChunk request = new StageChunk(stagedUploadId, operation.digest, size, offset, bytes);
             offset += bytes.length;
-            peer.sendRequest(Lane.BULK, request, getChunkTimeoutNanos(request), response -> {
+            peer.sendRequest(request.getLane(), request, getChunkTimeoutNanos(request), response -> {
                 if (response instanceof Done) {
                     operation.recordProgress();
                     callback.accept(null);

@@ -29,8 +29,10 @@ public sealed interface BlobRequest extends Request {
         Digest digest();
 
         default Lane getLane() {
-            boolean isBulk = this instanceof StageChunk
-                    || (this instanceof Put put && put.payload().getLength() > Limits.MAX_INLINE_BYTES);
+            if (this instanceof StageChunk) {
+                return Lane.STREAM;
+            }
+            boolean isBulk = this instanceof Put put && put.payload().getLength() > Limits.MAX_INLINE_BYTES;
             return isBulk ? Lane.BULK : Lane.INTERACTIVE;
         }
     }

@@ -1,7 +1,9 @@
 package io.epochstore.core.runtime;
 
-/** Selects one of two connections to a peer, so that small messages never queue behind large ones. */
+/** Selects one of the connections to a peer, so that small messages never queue behind large ones. */
 public enum Lane {
     INTERACTIVE,
-    BULK
+    BULK,
+    /** The chunks of large uploads. Other threads send them, since one loop cannot feed three replicas at full speed. */
+    STREAM
 }
