@@ -45,6 +45,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     final boolean hasSocketThread;
 
     private final Runnable flushTask = this::flushOutput;
+    private final ReceiveThreshold receiveThreshold = new ReceiveThreshold();
     private final FrameQueue output = new FrameQueue();
     private @Nullable ChannelHandlerContext context;
     private @Nullable ByteBuf input;
@@ -215,6 +216,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public final void channelReadComplete(ChannelHandlerContext readContext) {
+        receiveThreshold.setMissingBytes(readContext.channel(), countMissingBytes());
+    }
+
+    @Override
     public final void channelWritabilityChanged(ChannelHandlerContext changedContext) {
         if (changedContext.channel().isWritable() && !output.isEmpty()) {
             scheduleFlush();
@@ -241,6 +247,13 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private static boolean isLargeFrame(ByteBuf buffer) {
         return buffer.readableBytes() >= Integer.BYTES && buffer.getInt(buffer.readerIndex()) > MAX_MERGED_FRAME_BYTES;
+    }
+
+    /** Returns how much of a large, incomplete frame has yet to arrive, or 0. */
+    private int countMissingBytes() {
+        return input != null && isLargeFrame(input) && !isInputPaused()
+                ? Math.max(0, input.getInt(input.readerIndex()) - (input.readableBytes() - Integer.BYTES))
+                : 0;
     }
 
     private static ByteBuf chainRead(ByteBuf previous, ByteBuf bytes) {
