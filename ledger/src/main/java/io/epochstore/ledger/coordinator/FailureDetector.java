@@ -152,7 +152,8 @@ final class FailureDetector {
     private void submitDecision(Command command) {
         if (!isSubmitting && ledger.isLeader()) {
             isSubmitting = true;
-            ledger.submitCommand(command, _ -> isSubmitting = false);
+            ledger.submitCommand(
+                    command, _ -> loop.schedule(ledger.getEpochSpacingNanos(), () -> isSubmitting = false));
         }
     }
 

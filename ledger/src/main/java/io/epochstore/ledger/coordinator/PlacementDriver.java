@@ -65,7 +65,8 @@ final class PlacementDriver {
         long seed = loop.getRandom().nextLong();
         loop.offload(() -> decideCommands(state, observation, seed), decision -> {
             isWaitingForGate = decision.isWaitingForGate();
-            submitCommands(decision.commands().iterator(), onFinished);
+            long pauseNanos = decision.commands().isEmpty() ? 0 : ledger.getEpochSpacingNanos();
+            submitCommands(decision.commands().iterator(), () -> loop.schedule(pauseNanos, onFinished));
         });
         return true;
     }
