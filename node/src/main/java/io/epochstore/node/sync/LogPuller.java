@@ -32,7 +32,8 @@ import java.util.concurrent.TimeUnit;
 public final class LogPuller {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MAX_PULL_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_PULL_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PULL_SPREAD_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MAX_PEER_BACKOFF_SHIFT = 4;
     private static final int MAX_GAP_BACKOFF_SHIFT = 7;
     private static final int MAX_CURSORS_PER_PULL = 256;
@@ -154,9 +155,23 @@ public final class LogPuller {
         }
     }
 
-    /** Spreads the pulls that follow a new map, since all nodes adopt it at once and that already delays their requests. */
+    /**
+     * Spreads the pulls that follow a new map, since all nodes adopt it at once and that already delays their requests. The
+     * spread grows with the number of peers, each of which may need a new connection.
+     */
     private long choosePullDelayNanos() {
-        return isFollowingMap ? context.loop().getRandom().nextLong(MAX_PULL_JITTER_NANOS) : 0;
+        long maxDelayNanos = Math.max(MIN_PULL_SPREAD_NANOS, PULL_SPREAD_NANOS_PER_PEER * peers.size());
+        return isFollowingMap ? context.loop().getRandom().nextLong(maxDelayNanos) : 0;
+    }
+
+    /**
+     * Backs off further the more peers have pulls outstanding. A retry after a timeout opens a connection, and hundreds of
+     * those a second would keep an overloaded cluster from recovering.
+     */
+    private long chooseRetryDelayNanos(int failureCount) {
+        int shift = Math.min(failureCount, MAX_PEER_BACKOFF_SHIFT);
+        long spreadNanos = (PULL_SPREAD_NANOS_PER_PEER * peers.size()) << shift;
+        return Math.max(MIN_RETRY_NANOS << shift, context.loop().getRandom().nextLong(spreadNanos + 1));
     }
 
     private void sendPull(int peerId, Peer peer) {
@@ -188,7 +203,7 @@ public final class LogPuller {
                 }
                 sendPull(peerId, peer);
             } else {
-                long delayNanos = MIN_RETRY_NANOS << Math.min(peer.failureCount++, MAX_PEER_BACKOFF_SHIFT);
+                long delayNanos = chooseRetryDelayNanos(peer.failureCount++);
                 batch.forEach(source -> finishPull(source, true));
                 context.loop().schedule(delayNanos, () -> sendPull(peerId, peer));
             }
