@@ -3,6 +3,7 @@ package io.epochstore.acceptance.soak;
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
@@ -54,6 +55,9 @@ final class Churn {
                 this::killNodeUntilDown);
         for (Runnable step : steps) {
             step.run();
+            // Large content travels in reference-counted native buffers, which the load's small blobs never use.
+            int largeSize = random.nextInt(Limits.CHUNK_BYTES / 4, 3 * Limits.CHUNK_BYTES / 2);
+            cluster.load().assertReadable(cluster.load().saveBlobs(1, largeSize));
             cluster.admin().waitUntilSettled(TIMEOUT);
             cluster.load().assertNoErrors();
         }

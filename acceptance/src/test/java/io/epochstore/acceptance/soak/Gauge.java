@@ -5,7 +5,8 @@ package io.epochstore.acceptance.soak;
  * limit for every sample.
  */
 enum Gauge {
-    LIVE_HEAP_KIB(2 << 10, 32 << 10),
+    /** Includes a node's cache of 32 MiB. */
+    LIVE_HEAP_KIB(2 << 10, 64 << 10),
     /** Includes the heap of 256 MiB. */
     RESIDENT_KIB(8 << 10, 420 << 10),
     FILE_DESCRIPTORS(8, 200),

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.acceptance.fixture.SavedBlob;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.settings.Unit;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +40,8 @@ class SoakTest {
         var churn = new Churn(cluster);
         var sampler = new ResourceSampler(fixture, cluster);
 
+        String heapSampledNode = churn.listPermanentNodes().getFirst();
+        fillHotBlobCache(cluster, heapSampledNode);
         long startNanos = System.nanoTime();
         for (int round = 1; round <= MIN_ROUND_COUNT || System.nanoTime() - startNanos < durationNanos; round++) {
             churn.runRound();
@@ -53,7 +58,7 @@ class SoakTest {
             }
             // The other permanent nodes are never collected on request, as in production.
             sampler.sampleLiveHeap(churn.getPermanentMember());
-            sampler.sampleLiveHeap(churn.listPermanentNodes().getFirst());
+            sampler.sampleLiveHeap(heapSampledNode);
         }
 
         sampler.listSeries().forEach(System.out::println);
@@ -63,5 +68,15 @@ class SoakTest {
                 .filteredOn(series -> !series.isBounded())
                 .as("the gauges that exceeded their limit, or grew from the second third of the run to the last")
                 .isEmpty();
+    }
+
+    /** The cache allocates its 32 MiB as it fills, which under the load alone would look like a leak for half an hour. */
+    private static void fillHotBlobCache(LoadedCluster cluster, String nodeName) {
+        for (SavedBlob blob : cluster.load().saveBlobs(1400, Limits.MAX_INLINE_BYTES)) {
+            // The second read is the one that is cached.
+            for (int readCount = 0; readCount < 2; readCount++) {
+                cluster.observer().sendRequest(nodeName, new BlobRequest.ReadInline(0, blob.digest()));
+            }
+        }
     }
 }
