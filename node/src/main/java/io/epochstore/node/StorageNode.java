@@ -99,7 +99,7 @@ public final class StorageNode implements RequestHandler {
 
         throttle = new RepairThrottle(loop, view);
         uploads = new UploadRegistry(context);
-        readHandler = new ReadHandler(context, readMeter, throttle::recordClientLatency);
+        readHandler = new ReadHandler(context, config.cacheBytes(), readMeter, throttle::recordClientLatency);
         writeHandler = new WriteHandler(context, majorityCheck, uploads, writeMeter, throttle::recordClientLatency);
 
         forwarder = new WriteForwarder(context, this);

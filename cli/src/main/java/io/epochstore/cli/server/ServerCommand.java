@@ -43,7 +43,7 @@ public final class ServerCommand extends ProcessCommand {
         Map<String, Callable<Supervisor.Server>> starters = new LinkedHashMap<>();
         nodes.forEach(node -> starters.put(node.name(), () -> {
             ClassInitializer.initializeNodeClasses();
-            NodeProcess process = NodeProcess.start(node);
+            NodeProcess process = NodeProcess.start(node, nodes.size());
             return new Supervisor.Server(node.name(), process, process::awaitTermination);
         }));
         return runServers(settings, starters);

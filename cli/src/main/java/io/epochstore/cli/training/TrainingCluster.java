@@ -69,8 +69,9 @@ final class TrainingCluster implements AutoCloseable {
         List<Endpoint> seeds =
                 addresses.stream().map(MemberAddress::getRpcEndpoint).toList();
         Path dataDirectory = directory.resolve(name);
-        NodeProcess node = NodeProcess.start(new NodeProcessConfig(
-                clusterId, name, name, name, dataDirectory, seeds, HOST, HOST, 0, 0, 0, 1, null, false));
+        var config = new NodeProcessConfig(
+                clusterId, name, name, name, dataDirectory, seeds, HOST, HOST, 0, 0, 0, 1, null, false);
+        NodeProcess node = NodeProcess.start(config, nodes.size() + 1);
         nodes.put(name, node);
         return node.getProfile().endpoint();
     }

@@ -35,7 +35,11 @@ public final class NodeProcess implements AutoCloseable {
     private static final String STORE_DIRECTORY = "store";
     private static final String SPOOL_DIRECTORY = "spool";
 
+    /** The caches of all nodes of a JVM take at most this part of its heap. */
+    private static final int CACHE_HEAP_DIVISOR = 6;
+
     private final NodeProcessConfig config;
+    private final long cacheBytes;
     private final NettyEventLoop loop;
 
     /** Closed in reverse order of creation: the gateway first, while the replica still serves its requests. */
@@ -45,7 +49,9 @@ public final class NodeProcess implements AutoCloseable {
     private final AtomicReference<@Nullable String> fatalError = new AtomicReference<>();
     private @Nullable NodeProfile profile;
 
-    private NodeProcess(NodeProcessConfig config) {
+    private NodeProcess(NodeProcessConfig config, int jvmNodeCount) {
+        cacheBytes = Math.min(
+                NodeConfig.MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHE_HEAP_DIVISOR / jvmNodeCount);
         this.config = config;
         loop = new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException);
         resources.push(loop);
@@ -55,11 +61,12 @@ public final class NodeProcess implements AutoCloseable {
      * Recovers the data directory and returns once the ports are open. Registration with the ledger follows in the
      * background.
      *
+     * @param jvmNodeCount the nodes that share this JVM's heap
      * @throws IOException if the directory or a port cannot be used
      * @throws IllegalArgumentException if the listen address is not permitted
      */
-    public static NodeProcess start(NodeProcessConfig config) throws IOException {
-        NodeProcess process = new NodeProcess(config);
+    public static NodeProcess start(NodeProcessConfig config, int jvmNodeCount) throws IOException {
+        NodeProcess process = new NodeProcess(config, jvmNodeCount);
         try {
             process.startComponents();
             return process;
@@ -121,7 +128,7 @@ public final class NodeProcess implements AutoCloseable {
                 : config.dataDirectory().toFile().getTotalSpace();
         profile = new NodeProfile(endpoint, gateway.getUrl(), config.rack(), config.host(), capacityBytes);
         replica.startNode(
-                new NodeConfig(config.clusterId(), profile, config.ledgerSeeds()),
+                new NodeConfig(config.clusterId(), profile, config.ledgerSeeds(), cacheBytes),
                 new NettyTransport(
                         loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials()),
                 datagrams,

@@ -29,17 +29,15 @@ public final class ReadHandler {
     /** A copy can appear between a miss and the "absent" check. This bounds how often the read then starts again. */
     private static final int MAX_ATTEMPTS = 3;
 
-    private static final int CACHE_BYTES = 32 << 20;
-
     private final NodeContext context;
     private final HotBlobCache cache;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
 
-    public ReadHandler(NodeContext context, TrafficMeter meter, LongConsumer latencyListener) {
+    public ReadHandler(NodeContext context, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
         this.context = context;
         this.cache = new HotBlobCache(
-                CACHE_BYTES / HotBlobCache.PAGE_BYTES,
+                Math.clamp(cacheBytes / HotBlobCache.PAGE_BYTES, 2, Integer.MAX_VALUE),
                 context.store()::getRemovalCount,
                 digest -> context.store().getCopyState(digest) == CopyState.DURABLE);
         this.meter = meter;
