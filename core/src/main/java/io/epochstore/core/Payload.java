@@ -1,15 +1,17 @@
 package io.epochstore.core;
 
+import io.epochstore.core.disk.FileRange;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blob content, in an array or in pooled buffers. Buffers carry large content between a socket and the disk without a copy
+ * Blob content, in an array, in pooled buffers or in a {@link FileRange}. The latter two carry large content between a socket and the disk without a copy
  * on the heap. They are reference-counted, and any thread may read them while it is covered by a reference.
  */
 public final class Payload {
@@ -19,6 +21,14 @@ public final class Payload {
 
     /** The bytes of {@link #buffers}, which unlike these are not safe to share among threads. */
     private List<ByteBuffer> views = List.of();
+
+    private @Nullable FileRange range;
+
+    /** Creates a payload that can only be sent, and only to a {@link FileRange.Sink}. */
+    public Payload(FileRange range) {
+        this.range = range;
+        length = range.length();
+    }
 
     public Payload(byte[] array) {
         this.array = array;
@@ -42,6 +52,16 @@ public final class Payload {
         return length;
     }
 
+    public @Nullable FileRange findRange() {
+        return range;
+    }
+
+    public int computeChecksum() {
+        CRC32C checksum = new CRC32C();
+        forEachPart(checksum::update);
+        return (int) checksum.getValue();
+    }
+
     /** Returns the array, or a copy of the buffers. */
     public byte[] toArray() {
         if (array != null) {
@@ -54,6 +74,9 @@ public final class Payload {
 
     /** Passes the content to {@code reader}, in order. */
     public void forEachPart(Consumer<ByteBuffer> reader) {
+        if (range != null) {
+            throw new IllegalStateException("the payload is a file range");
+        }
         if (array != null) {
             reader.accept(ByteBuffer.wrap(array));
         }
@@ -84,6 +107,9 @@ public final class Payload {
     }
 
     public void writeTo(ByteBuf output) {
+        if (range != null) {
+            ((FileRange.Sink) output).writeRange(range);
+        }
         if (array != null) {
             output.writeBytes(array);
         }
@@ -101,9 +127,15 @@ public final class Payload {
 
     public void retain() {
         buffers.forEach(ByteBuf::retain);
+        if (range != null) {
+            range.channelReferences().retain();
+        }
     }
 
     public void release() {
         buffers.forEach(ByteBuf::release);
+        if (range != null) {
+            range.channelReferences().release();
+        }
     }
 }

@@ -3,6 +3,8 @@ package io.epochstore.net;
 import io.epochstore.core.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.FileRegion;
+import io.netty.util.ReferenceCounted;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoded frames of one connection that the channel has not taken yet.
  *
- * <p>Small frames share a direct buffer. Bulk content in a direct buffer is sent from there. Content in an array is copied in pieces when the socket has room,
+ * <p>Small frames share a direct buffer. Bulk content in a direct buffer or a file is sent from there. Content in an array is copied in pieces when the socket has room,
  * so that the piece is still in the CPU's cache when the kernel reads it, and no buffer is too large for Netty's pool.
  */
 final class FrameQueue {
@@ -23,7 +25,7 @@ final class FrameQueue {
     private static final int PIECE_BYTES = 256 << 10;
 
     /** Full shared buffers and the parts of bulk frames. All precede {@link #shared}. */
-    private final Deque<ByteBuf> parts = new ArrayDeque<>();
+    private final Deque<ReferenceCounted> parts = new ArrayDeque<>();
 
     private @Nullable ByteBuf shared;
     private int capacityHint = MIN_BUFFER_BYTES;
@@ -55,15 +57,15 @@ final class FrameQueue {
         return Integer.BYTES + frameBytes;
     }
 
-    /** Removes the next bytes, as a direct buffer that the caller must release. The queue is not empty. */
-    ByteBuf removeBuffer() {
-        if (parts.isEmpty() || parts.getFirst().isDirect()) {
+    /** Removes the next bytes, as a direct buffer or a file region that the caller must release. The queue is not empty. */
+    ReferenceCounted removeBuffer() {
+        if (parts.isEmpty() || !isOnHeap(parts.getFirst())) {
             return removePart();
         }
         int pieceBytes = computePieceBytes();
         ByteBuf piece = ByteBufAllocator.DEFAULT.directBuffer(pieceBytes, pieceBytes);
         while (piece.isWritable()) {
-            ByteBuf part = parts.getFirst();
+            ByteBuf part = (ByteBuf) parts.getFirst();
             piece.writeBytes(part, Math.min(part.readableBytes(), piece.writableBytes()));
             if (!part.isReadable()) {
                 parts.removeFirst().release();
@@ -73,7 +75,7 @@ final class FrameQueue {
     }
 
     /** As {@link #removeBuffer}, but leaves the copying of heap content to the channel. */
-    ByteBuf removePart() {
+    ReferenceCounted removePart() {
         if (parts.isEmpty()) {
             closeSharedBuffer();
         }
@@ -83,20 +85,28 @@ final class FrameQueue {
     /** Returns how many bytes of the leading heap parts go into one piece. */
     private int computePieceBytes() {
         int byteCount = 0;
-        for (ByteBuf part : parts) {
-            if (part.isDirect() || byteCount >= PIECE_BYTES) {
+        for (ReferenceCounted part : parts) {
+            if (!isOnHeap(part) || byteCount >= PIECE_BYTES) {
                 break;
             }
-            byteCount += part.readableBytes();
+            byteCount += countBytes(part);
         }
         return Math.min(byteCount, PIECE_BYTES);
+    }
+
+    static int countBytes(ReferenceCounted part) {
+        return part instanceof ByteBuf buffer ? buffer.readableBytes() : (int) ((FileRegion) part).count();
+    }
+
+    private static boolean isOnHeap(ReferenceCounted part) {
+        return part instanceof ByteBuf buffer && !buffer.isDirect();
     }
 
     /** Drops everything, and returns the number of bytes dropped. */
     long clear() {
         closeSharedBuffer();
-        long byteCount = parts.stream().mapToLong(ByteBuf::readableBytes).sum();
-        parts.forEach(ByteBuf::release);
+        long byteCount = parts.stream().mapToLong(FrameQueue::countBytes).sum();
+        parts.forEach(ReferenceCounted::release);
         parts.clear();
         return byteCount;
     }

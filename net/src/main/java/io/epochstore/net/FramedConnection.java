@@ -16,6 +16,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -287,8 +288,8 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             }
             // The head of a frame leaves in one system call with the direct buffer that holds its content.
             do {
-                ByteBuf buffer = hasSocketThread ? output.removePart() : output.removeBuffer();
-                int byteCount = buffer.readableBytes();
+                ReferenceCounted buffer = hasSocketThread ? output.removePart() : output.removeBuffer();
+                int byteCount = FrameQueue.countBytes(buffer);
                 flushedBytes += byteCount;
                 context.write(buffer).addListener(_ -> runOnLoop(() -> addUnsentBytes(-byteCount)));
             } while (!output.isEmpty() && context.channel().isWritable());

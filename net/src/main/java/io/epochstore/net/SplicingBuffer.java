@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.disk.FileRange;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
@@ -8,16 +9,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.FileRegion;
+import io.netty.util.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** An encoding target that keeps a reference to each large array or buffer instead of copying it. */
-final class SplicingBuffer extends UnpooledHeapByteBuf {
+/** An encoding target that keeps a reference to each large array, buffer or file range instead of copying it. */
+final class SplicingBuffer extends UnpooledHeapByteBuf implements FileRange.Sink {
     private static final int INITIAL_CAPACITY = 256;
     private static final int MIN_SPLICED_BYTES = 1024;
 
-    /** {@code bytes} belong before the buffer's byte at {@code index}. */
-    private record Splice(int index, ByteBuf bytes) {}
+    /** What {@code part} supplies, a buffer or a file region, belongs before the buffer's byte at {@code index}. */
+    private record Splice(int index, Supplier<ReferenceCounted> part) {}
 
     private final List<Splice> splices = new ArrayList<>();
     private long splicedByteCount;
@@ -47,8 +52,24 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
         return addSplice(source.slice(sourceIndex, length));
     }
 
+    @Override
+    public void writeRange(FileRange range) {
+        splices.add(new Splice(writerIndex(), () -> createRegion(range)));
+        splicedByteCount += range.length();
+    }
+
+    private static FileRegion createRegion(FileRange range) {
+        range.channelReferences().retain();
+        return new DefaultFileRegion(range.channel(), range.position(), range.length()) {
+            @Override
+            protected void deallocate() {
+                range.channelReferences().release();
+            }
+        };
+    }
+
     private ByteBuf addSplice(ByteBuf bytes) {
-        splices.add(new Splice(writerIndex(), bytes));
+        splices.add(new Splice(writerIndex(), bytes::retain));
         splicedByteCount += bytes.readableBytes();
         return this;
     }
@@ -58,12 +79,12 @@ final class SplicingBuffer extends UnpooledHeapByteBuf {
     }
 
     /** Returns all that was written, in order. The caller must release the parts. */
-    List<ByteBuf> listParts() {
-        List<ByteBuf> parts = new ArrayList<>(2 * splices.size() + 1);
+    List<ReferenceCounted> listParts() {
+        List<ReferenceCounted> parts = new ArrayList<>(2 * splices.size() + 1);
         int startIndex = 0;
         for (Splice splice : splices) {
             parts.add(Unpooled.wrappedBuffer(array(), startIndex, splice.index - startIndex));
-            parts.add(splice.bytes.retain());
+            parts.add(splice.part.get());
             startIndex = splice.index;
         }
         if (startIndex < writerIndex()) {

@@ -34,7 +34,7 @@ class FrameQueueTest {
 
         ByteBuf actual = Unpooled.buffer();
         while (!queue.isEmpty()) {
-            ByteBuf buffer = queue.removeBuffer();
+            ByteBuf buffer = (ByteBuf) queue.removeBuffer();
             actual.writeBytes(buffer);
             buffer.release();
         }

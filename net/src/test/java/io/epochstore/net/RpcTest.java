@@ -8,11 +8,16 @@ import static io.epochstore.net.RpcFixture.TIMEOUT;
 import static io.epochstore.net.RpcFixture.assertFailure;
 import static io.epochstore.net.RpcFixture.createConfig;
 import static io.epochstore.net.RpcFixture.waitUntil;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.disk.FileRange;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -26,10 +31,15 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.core.runtime.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +55,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -233,6 +244,30 @@ class RpcTest {
         fixture.serverLoop.close();
         assertFailure(
                 fixture.callServer(fixture.transport, server, chunks.getFirst()), ErrorCode.UNREACHABLE, "node-1");
+    }
+
+    @Test
+    void sendsAFileRangeAndRefusesOneThatChangedAfterItsChecksum(@TempDir Path directory) throws IOException {
+        byte[] content = new byte[Limits.CHUNK_BYTES];
+        new Random(1).nextBytes(content);
+        int position = 100;
+        try (FileChannel channel = FileChannel.open(directory.resolve("file"), CREATE, READ, WRITE)) {
+            channel.write(ByteBuffer.wrap(content), position);
+            ByteBuf references = Unpooled.buffer();
+            FileRange range = new FileRange(
+                    channel, references, position, content.length, new Payload(content).computeChecksum());
+            Endpoint server = fixture.startServer((_, responder) -> {
+                references.retain();
+                responder.accept(new Content(1, content.length, new Payload(range)));
+            });
+            assertThat(((Content) fixture.pingServer(server)).bytes()).isEqualTo(content);
+
+            channel.write(ByteBuffer.allocate(4096), position + 8192);
+
+            assertFailure(fixture.pingServer(server), ErrorCode.UNREACHABLE, "does not match its checksum");
+            fixture.serverLoop.close();
+            assertThat(references.refCnt()).isOne();
+        }
     }
 
     @Test

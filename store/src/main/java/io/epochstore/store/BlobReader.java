@@ -37,10 +37,15 @@ final class BlobReader {
     private final StoreContext context;
     private final SegmentHandles handles;
     private long queuedBytes;
+    private volatile boolean usesFileRanges;
 
     BlobReader(StoreContext context, SegmentHandles handles) {
         this.context = context;
         this.handles = handles;
+    }
+
+    void enableFileRanges() {
+        usesFileRanges = true;
     }
 
     void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
@@ -130,7 +135,9 @@ final class BlobReader {
         if (length > Limits.MAX_INLINE_BYTES
                 && offset % Limits.CHUNK_BYTES == 0
                 && length == RecordFormat.getChunkLength(copy.size(), chunkIndex)) {
-            return context.format().readChunkToBuffer(file, copy, chunkIndex);
+            Payload range =
+                    usesFileRanges && !copy.hasOwnFile() ? context.format().findCachedRange(file, copy) : null;
+            return range != null ? range : context.format().readChunkToBuffer(file, copy, chunkIndex);
         }
         byte[] bytes = copyRange(file, copy, offset, length);
         return bytes == null ? null : new Payload(bytes);

@@ -117,6 +117,15 @@ public final class SegmentStore implements BlobStore {
         }));
     }
 
+    /**
+     * Lets a read of a whole cached blob of up to one chunk return a file range, which raises the rate of 1 MiB reads by
+     * over a third. Off by default, since only a socket without TLS can send a range; a node turns it on if it has no
+     * credentials. See {@code journal/large-blobs.md}.
+     */
+    public void enableFileRanges() {
+        reader.enableFileRanges();
+    }
+
     /** Returns the memory of the index and the digest logs. */
     public long getIndexBytes() {
         return index.getMemoryBytes();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.Payload;
 import io.epochstore.store.format.RecordFormat;
 import java.io.File;
 import java.io.RandomAccessFile;
@@ -67,6 +68,10 @@ final class LocalStoreTest {
             assertThat(writeBlobs(fixture, List.of(blob))).containsOnly(WriteResult.OK);
             assertThat(((ReadResult.Found) readChunk(fixture, blob, offset)).bytes())
                     .isEqualTo(Arrays.copyOfRange(blob.content(), offset, size));
+            fixture.store.enableFileRanges();
+            Payload payload = ((ReadResult.Found) readChunk(fixture, blob, offset)).payload();
+            assertThat(payload.getLength()).isEqualTo(Limits.CHUNK_BYTES);
+            payload.release();
 
             try (RandomAccessFile file = new RandomAccessFile(findLargestFile(), "rw")) {
                 long lastPosition = RecordFormat.countDiskBytes(size) - 1;

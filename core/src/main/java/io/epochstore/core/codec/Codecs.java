@@ -3,6 +3,7 @@ package io.epochstore.core.codec;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.disk.FileRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import java.lang.reflect.ParameterizedType;
@@ -179,15 +180,36 @@ public final class Codecs {
         output.writeBytes(bytes);
     }
 
+    /** A large payload has an optional checksum between its length and its bytes. */
     private static void writePayload(ByteBuf output, Payload payload) {
         writeVarLong(output, payload.getLength());
+        if (payload.getLength() > Limits.MAX_INLINE_BYTES) {
+            FileRange range = payload.findRange();
+            output.writeBoolean(range != null);
+            if (range != null) {
+                output.writeInt(range.checksum());
+            }
+        }
         payload.writeTo(output);
     }
 
     /** Large content from a socket stays in the buffers of {@code input}, and so is valid only as long as they are. */
     private static Payload readPayload(ByteBuf input) {
         int length = readLength(input);
-        if (length <= Limits.MAX_INLINE_BYTES || input.hasArray()) {
+        if (length <= Limits.MAX_INLINE_BYTES) {
+            return new Payload(readBytes(input, length));
+        }
+        boolean hasChecksum = input.readBoolean();
+        int checksum = hasChecksum ? input.readInt() : 0;
+        Payload payload = borrowPayload(input, length);
+        if (hasChecksum && payload.computeChecksum() != checksum) {
+            throw new DecodeException("content of length=%d does not match its checksum".formatted(length));
+        }
+        return payload;
+    }
+
+    private static Payload borrowPayload(ByteBuf input, int length) {
+        if (input.hasArray()) {
             return new Payload(readBytes(input, length));
         }
         int index = input.readerIndex();

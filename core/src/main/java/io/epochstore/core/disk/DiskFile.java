@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link Disk}. Only {@link #tryReadCached} is safe on an event loop. */
 public interface DiskFile extends Closeable {
@@ -19,6 +20,14 @@ public interface DiskFile extends Closeable {
         byte[] content = new byte[length];
         read(position, header, content);
         return Unpooled.wrappedBuffer(content);
+    }
+
+    /**
+     * As {@link #readToBuffer}, but leaves the bytes in the page cache and only computes their checksum. Returns null if they
+     * are not cached, or the file offers no ranges.
+     */
+    default @Nullable FileRange findCachedRange(long position, byte[] header, int length) {
+        return null;
     }
 
     /** As {@link #read}, but returns false if that would wait for the device or fail. */

@@ -109,6 +109,9 @@ public final class NodeProcess implements AutoCloseable {
         // First, because it locks the data directory.
         LocalStore store = addResource(
                 LocalStore.open(config.dataDirectory().resolve(STORE_DIRECTORY), loop, createStoreOptions()));
+        if (credentials == null) {
+            store.getStore().enableFileRanges();
+        }
         ReplicaHost replica = new ReplicaHost(loop, store.getStore());
         RpcServer rpcServer = addResource(RpcServer.start(loop, createServerConfig(config.rpcPort()), replica));
         var datagrams = addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));

@@ -2,17 +2,22 @@ package io.epochstore.store.disk;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.FileRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
 final class LinuxFile implements DiskFile {
@@ -92,6 +97,9 @@ final class LinuxFile implements DiskFile {
     /** The same file with {@code O_DIRECT}, opened by the first write that needs it. One thread writes at a time. */
     private volatile int directDescriptor = NOT_OPENED;
 
+    /** The same file for {@code sendfile}, opened for the first range. */
+    private volatile @Nullable SharedChannel sharedChannel;
+
     LinuxFile(Path path) throws IOException {
         this.path = path;
         try (Arena arena = Arena.ofConfined()) {
@@ -153,6 +161,34 @@ final class LinuxFile implements DiskFile {
     }
 
     @Override
+    public @Nullable FileRange findCachedRange(long position, byte[] header, int length) {
+        Scratch scratch = SCRATCH.get();
+        MemorySegment buffer = scratch.getBuffer(READ_PIECE_BYTES);
+        CRC32C checksum = new CRC32C();
+        int totalBytes = header.length + length;
+        for (int offset = 0; offset < totalBytes; offset += READ_PIECE_BYTES) {
+            int pieceBytes = Math.min(READ_PIECE_BYTES, totalBytes - offset);
+            if (!tryReadCachedPiece(scratch, buffer, position + offset, pieceBytes)) {
+                return null;
+            }
+            ByteBuffer piece = buffer.asByteBuffer().limit(pieceBytes);
+            checksum.update(offset == 0 ? piece.get(header) : piece);
+        }
+        try {
+            return openSharedChannel().createRange(position + header.length, length, (int) checksum.getValue());
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    private synchronized SharedChannel openSharedChannel() throws IOException {
+        if (sharedChannel == null) {
+            sharedChannel = new SharedChannel(Path.of("/proc/self/fd/" + descriptor));
+        }
+        return sharedChannel;
+    }
+
+    @Override
     public boolean tryReadCached(long position, byte[]... parts) {
         PartCursor cursor = new PartCursor(parts);
         return cursor.getRemainingBytes() <= MAX_BUFFER_BYTES
@@ -162,12 +198,16 @@ final class LinuxFile implements DiskFile {
     private boolean tryCopyCached(PartCursor cursor, long position, int length) {
         Scratch scratch = SCRATCH.get();
         MemorySegment buffer = scratch.getBuffer(length);
-        scratch.setVector(0, buffer.address(), length);
-        if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, RWF_NOWAIT) != length) {
+        if (!tryReadCachedPiece(scratch, buffer, position, length)) {
             return false;
         }
         cursor.copyFromBuffer(buffer, length);
         return true;
+    }
+
+    private boolean tryReadCachedPiece(Scratch scratch, MemorySegment buffer, long position, int length) {
+        scratch.setVector(0, buffer.address(), length);
+        return LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, RWF_NOWAIT) == length;
     }
 
     @Override
@@ -278,6 +318,7 @@ final class LinuxFile implements DiskFile {
         int closing = descriptor;
         if (closing >= 0) {
             descriptor = -1;
+            ReferenceCountUtil.release(sharedChannel);
             if (directDescriptor >= 0) {
                 LibC.CLOSE.call(directDescriptor, 0, 0, 0, 0);
             }

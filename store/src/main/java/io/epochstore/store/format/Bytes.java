@@ -1,7 +1,6 @@
 package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,12 +23,6 @@ public final class Bytes {
     static int computeChecksum(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
-        return (int) checksum.getValue();
-    }
-
-    static int computeChecksum(Payload content) {
-        CRC32C checksum = new CRC32C();
-        content.forEachPart(checksum::update);
         return (int) checksum.getValue();
     }
 

@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.FileRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -97,7 +98,23 @@ public final class RecordFormat {
             return null;
         }
         Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
-        if (header == null || header.contentChecksum() != Bytes.computeChecksum(content)) {
+        if (header == null || header.contentChecksum() != content.computeChecksum()) {
+            content.release();
+            return null;
+        }
+        return content;
+    }
+
+    /** Returns a blob in a segment as a range of the page cache, or null if it is not cached or does not verify. */
+    public @Nullable Payload findCachedRange(DiskFile file, Copy copy) {
+        byte[] headerBytes = new byte[HEADER_BYTES];
+        FileRange range = file.findCachedRange(copy.offset(), headerBytes, (int) copy.size());
+        if (range == null) {
+            return null;
+        }
+        Payload content = new Payload(range);
+        Header header = parseChunkHeader(copy, 0, headerBytes);
+        if (header == null || header.contentChecksum() != range.checksum()) {
             content.release();
             return null;
         }
@@ -159,7 +176,7 @@ public final class RecordFormat {
                 .putInt(marker)
                 .position(CHECKED_OFFSET)
                 .putInt(getType(segmentId) << LENGTH_BITS | content.getLength())
-                .putInt(Bytes.computeChecksum(content))
+                .putInt(content.computeChecksum())
                 .putLong(sequence)
                 .putLong(writeTimeMillis);
         Bytes.putDigest(header, digest);
