@@ -138,4 +138,9 @@ public final class Payload {
             range.channelReferences().release();
         }
     }
+
+    @Override
+    public String toString() {
+        return "Payload[length=" + length + "]";
+    }
 }
