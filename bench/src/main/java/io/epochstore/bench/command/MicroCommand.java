@@ -1,6 +1,7 @@
 package io.epochstore.bench.command;
 
 import io.epochstore.bench.BenchException;
+import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.load.BlobSet;
 import io.epochstore.bench.load.LoadContext;
@@ -23,6 +24,7 @@ import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -84,6 +86,12 @@ public final class MicroCommand extends SupervisedCommand {
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "The length of the untimed run before each mode.")
     private double warmupSeconds = 10;
+
+    @Option(
+            names = "--idle",
+            paramLabel = "SECONDS",
+            description = "The time without load before each run, in which a disk can empty its write cache.")
+    private double idleSeconds;
 
     @Option(names = "--max-write", paramLabel = "SIZE", description = "A run ends early once it has written this much.")
     private String maxWrite = "5GiB";
@@ -155,19 +163,21 @@ public final class MicroCommand extends SupervisedCommand {
                 parseSize("--max-write", maxWrite)
                         / Math.max(1, context.catalog().getMaxSize()));
         ThroughputBenchmark throughput = new ThroughputBenchmark(context, monitor, concurrency, maxPutCount);
+        if (warmupSeconds > 0
+                && List.of(MicroMode.PUT, MicroMode.GET, MicroMode.MIX, MicroMode.EXISTS)
+                        .contains(mode)) {
+            Measurement warmup = throughput.measureThroughput("warm_up", createPhase(mode, warmupSeconds));
+            if (warmup.errors() > 0) {
+                printMeasurement(warmup, supervisor);
+            }
+        }
         for (int run = 0; run < runCount; run++) {
+            Thread.sleep(Duration.ofNanos(RunClock.toNanos(idleSeconds)));
             switch (mode) {
-                case PUT, GET, MIX, EXISTS -> {
-                    if (run == 0 && warmupSeconds > 0) {
-                        Measurement warmup = throughput.measureThroughput("warm_up", createPhase(mode, warmupSeconds));
-                        if (warmup.errors() > 0) {
-                            printMeasurement(warmup, supervisor);
-                        }
-                    }
+                case PUT, GET, MIX, EXISTS ->
                     printMeasurement(
                             throughput.measureThroughput(mode.getKey(), createPhase(mode, durationSeconds)),
                             supervisor);
-                }
                 case STREAM ->
                     StreamBenchmark.measureStream(context, monitor, parseSize("--stream-size", streamSize))
                             .forEach(measurement -> printMeasurement(measurement, supervisor));
@@ -193,6 +203,7 @@ public final class MicroCommand extends SupervisedCommand {
         LoadOptions.checkRange("--batch", batchSize, 1, Limits.MAX_BATCH_DIGESTS);
         LoadOptions.checkRange("--duration", durationSeconds, 0.001, 86_400);
         LoadOptions.checkRange("--warmup", warmupSeconds, 0, 86_400);
+        LoadOptions.checkRange("--idle", idleSeconds, 0, 86_400);
         LoadOptions.checkRange("--runs", runCount, 1, 1000);
         int blobCount =
                 Objects.requireNonNullElse(preloadCount, Math.clamp((500 << 20) / Math.max(1, blobBytes), 1, 100_000));
