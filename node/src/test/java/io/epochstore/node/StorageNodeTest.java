@@ -201,6 +201,20 @@ class StorageNodeTest {
     }
 
     @Test
+    void fetchesABlobThatAClientWasAskedForOnlyAfterADelay() {
+        byte[] content = new byte[Limits.MAX_INLINE_BYTES + 1];
+        Digest digest = Digest.compute(content);
+        assertFailure(call(1, new Commit(firstEpoch, digest, 0)), ErrorCode.CONTENT_NEEDED);
+        assertThat(call(0, new Put(firstEpoch, digest, content))).isInstanceOf(Stored.class);
+
+        scheduler.runFor(Duration.ofMillis(1900));
+        assertThat(holds(2, digest)).isTrue();
+        assertThat(holds(1, digest)).isFalse();
+
+        waitUntil(() -> holds(1, digest));
+    }
+
+    @Test
     void completesMissingCopiesOfALargeBlobWhoseChunksCameOutOfOrder() {
         byte[] content = new byte[Limits.CHUNK_BYTES + 100];
         new SplittableRandom(1).nextBytes(content);
