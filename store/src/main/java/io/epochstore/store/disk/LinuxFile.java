@@ -15,7 +15,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ final class LinuxFile implements DiskFile {
     private static final int NOT_OPENED = -2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
 
+    /** Aligned buffers for direct writes. Few threads write at once, so these are fewer than one for each thread. */
+    private static final Deque<MemorySegment> IDLE_DIRECT_BUFFERS = new ConcurrentLinkedDeque<>();
+
     /** One thread's native memory. */
     private static final class Scratch {
         /** Idle pool threads end, and only a collection would free their memory. So their successors take it over. */
@@ -55,8 +61,6 @@ final class LinuxFile implements DiskFile {
         final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
-
-        private MemorySegment directBuffer = MemorySegment.NULL;
 
         private Thread owner = Thread.currentThread();
 
@@ -74,13 +78,6 @@ final class LinuxFile implements DiskFile {
         void setVector(int index, long address, int length) {
             structure.setAtIndex(ValueLayout.JAVA_LONG, 2L * index, address);
             structure.setAtIndex(ValueLayout.JAVA_LONG, 2L * index + 1, length);
-        }
-
-        MemorySegment getDirectBuffer() {
-            if (directBuffer.byteSize() == 0) {
-                directBuffer = Arena.ofAuto().allocate(DIRECT_UNIT_BYTES, BLOCK_BYTES);
-            }
-            return directBuffer;
         }
 
         MemorySegment getBuffer(int length) {
@@ -250,7 +247,8 @@ final class LinuxFile implements DiskFile {
 
     /** Writes whole blocks, and returns the position after them. */
     private long writeDirect(PayloadCursor cursor, long position, long byteCount) throws IOException {
-        MemorySegment buffer = SCRATCH.get().getDirectBuffer();
+        MemorySegment buffer = Objects.requireNonNullElseGet(
+                IDLE_DIRECT_BUFFERS.pollFirst(), () -> Arena.ofAuto().allocate(DIRECT_UNIT_BYTES, BLOCK_BYTES));
         for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
             int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
             cursor.copyToBuffer(buffer, length);
@@ -260,6 +258,7 @@ final class LinuxFile implements DiskFile {
             int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITE.checkResult(result, path);
             writeFully(buffer.address() + writtenBytes, length - writtenBytes, next + writtenBytes);
         }
+        IDLE_DIRECT_BUFFERS.addFirst(buffer);
         return position + byteCount;
     }
 
