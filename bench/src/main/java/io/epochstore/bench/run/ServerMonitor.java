@@ -9,18 +9,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Watches the processes of a local cluster: their CPU time, also that of killed ones, and their exits. Thread-safe. */
+/** Watches the processes of a local cluster: their CPU time, also that of killed ones, their new threads and their exits. Thread-safe. */
 public final class ServerMonitor implements AutoCloseable {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
     private final LocalCluster cluster;
+    private final @Nullable LoopPinner pinner;
     private final Map<String, Map<Long, Duration>> cpuTimesByKindAndPid = new TreeMap<>();
     private final Thread sampler =
             Thread.ofPlatform().daemon().name("bench-monitor").unstarted(this::runSampler);
 
     ServerMonitor(LocalCluster cluster) {
         this.cluster = cluster;
+        String cpuList = cluster.getManifest().processOptions().cpuList();
+        pinner = cpuList == null ? null : new LoopPinner(CpuAffinity.parseCpuList(cpuList));
         sampler.start();
     }
 
@@ -74,6 +78,9 @@ public final class ServerMonitor implements AutoCloseable {
             while (true) {
                 Thread.sleep(SAMPLE_INTERVAL);
                 readCpuSeconds();
+                if (pinner != null) {
+                    pinner.assignThreads(cluster);
+                }
             }
         } catch (InterruptedException | LauncherException _) {
             // The cluster is being deleted.

@@ -1,0 +1,90 @@
+package io.epochstore.bench.run;
+
+import io.epochstore.launcher.LocalCluster;
+import io.epochstore.launcher.ProcessEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Gives the event loop of each storage node a CPU that no other node's loop uses, as a node on its own machine has. The
+ * scheduler otherwise queues one loop behind another while CPUs are idle. See {@code journal/churn-latency.md}.
+ */
+final class LoopPinner {
+    private static final String LOOP_THREAD_SUFFIX = "-replica";
+
+    @SuppressWarnings("restricted")
+    private static final MethodHandle SET_AFFINITY = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("sched_setaffinity"),
+                    FunctionDescriptor.of(
+                            ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS));
+
+    private final BitSet serverCpus;
+
+    /** The thread IDs with their names, since a new thread has its creator's name at first. */
+    private Set<String> knownThreads = Set.of();
+
+    LoopPinner(BitSet serverCpus) {
+        this.serverCpus = serverCpus;
+    }
+
+    /**
+     * Sets the affinity of the threads that have started since the last call, which have inherited their creator's. Pins
+     * no loop if there are more nodes than CPUs.
+     */
+    void assignThreads(LocalCluster cluster) {
+        List<ProcessEntry.Node> nodes = cluster.getManifest().nodes();
+        int[] cpus = serverCpus.stream().toArray();
+        if (nodes.size() > cpus.length) {
+            return;
+        }
+        Set<String> threads = new HashSet<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            BitSet loopCpus = new BitSet();
+            loopCpus.set(cpus[index]);
+            if (cluster.findProcess(nodes.get(index).name()).isPresent()) {
+                assignNodeThreads(nodes.get(index), loopCpus, threads);
+            }
+        }
+        knownThreads = threads;
+    }
+
+    private void assignNodeThreads(ProcessEntry node, BitSet loopCpus, Set<String> threads) {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc", Long.toString(node.pid()), "task"))) {
+            for (Path task : tasks.toList()) {
+                String name = Files.readString(task.resolve("comm"));
+                threads.add(task + name);
+                if (!knownThreads.contains(task + name)) {
+                    setAffinity(
+                            Integer.parseInt(task.getFileName().toString()),
+                            name.startsWith(node.name() + LOOP_THREAD_SUFFIX) ? loopCpus : serverCpus);
+                }
+            }
+        } catch (IOException | UncheckedIOException _) {
+            // The process or one of its threads has ended. The next call sees the rest.
+        }
+    }
+
+    /** Ignores the result, which is an error only for a thread that has ended. */
+    private static void setAffinity(int threadId, BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(ValueLayout.JAVA_LONG, cpus.toLongArray());
+            int _ = (int) SET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_setaffinity", e);
+        }
+    }
+}
