@@ -72,8 +72,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.threadName = threadName;
         group = createGroup(threadName, 1);
         nettyLoop = group.next();
-        workers = createPool(threadName + "-worker", WORKER_THREAD_COUNT);
-        resolvers = createPool(threadName + "-resolver", RESOLVER_THREAD_COUNT);
+        workers = createPool("worker-" + threadName, WORKER_THREAD_COUNT);
+        resolvers = createPool("resolver-" + threadName, RESOLVER_THREAD_COUNT);
     }
 
     public static Class<? extends ServerSocketChannel> getServerChannelType() {
