@@ -60,6 +60,8 @@ final class ProcessControl {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        // As bin/epochstore does for a server.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         try {
             Files.createDirectories(directory.resolve("logs"));
             return builder.start();
