@@ -32,4 +32,7 @@ The same run showed that overloaded instances contended for the lock of the shar
 ZGC failed there. At 450,000 ops/s the instances fell behind in the warm-up, the backlog made ZGC take 4 cores, and the
 run never recovered. The parallel collector stops all instances for 3 to 6 ms about once a second, but has no load barriers
 and can use the servers' ahead-of-time cache. With it, and with slower repair in the same step, the generator held 450,000
-ops/s on 8.5 cores. It is the default now, and ticks are 1 ms (batching.md).
+ops/s on 8.5 cores. It became the default, with ticks of 1 ms (batching.md).
+
+Those pauses later proved to be the tail: 5 ms a second and the backlog behind them are most of the 1% that the limit allows.
+Shenandoah replaced the parallel collector (churn-latency.md).
