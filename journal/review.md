@@ -41,9 +41,10 @@ line, and ran the manual's commands.
 | `put` exited with 0 after it had failed to print the digests. | `PrintStream` hides errors. | Exit code 1. | `DataCommandsTest.putFailsIf...` |
 | `capacity = 0` meant the whole file system, and `--check` printed it as the default. | 0 stood for "not set". | It is refused. | Run once |
 | A local cluster could report a starting process as exited. It ended one soak. | Probably a read of `/proc/PID/cmdline` that overlapped an exec: the process had only just begun its log. | The read is repeated until it is stable. | Not reproduced |
+| A JVM with many nodes, or a small heap, would run out of memory under ordinary reads. | Each node's cache of hot blobs took 32 MiB. | All caches of a JVM share a sixth of its heap. | None; found by reading |
 | The manual's `mvn deploy` failed with Maven 3.8. | Its default plugin has another syntax. | The plugin's version is fixed. | Run once |
 
-[soak.md](soak.md) has the two causes of memory growth. The runbooks wrongly said that `resume` is refused until the nodes run
+[soak.md](soak.md) has the causes of memory growth. The runbooks wrongly said that `resume` is refused until the nodes run
 (it blocks) and that `status` misses a lost member, and did not tell the operator to stop a machine before declaring it lost.
 
 ### Assumptions about libraries
@@ -69,6 +70,8 @@ line, and ran the manual's commands.
   copy. The earlier explanation, that substitutes need space, was wrong: on four full nodes that lacked nothing it completed.
 - **The failure detector and the planner** agree with their pages. No verdict can starve another, since each one that is
   submitted changes the state.
+- **The reference-counted buffers of large blobs** gave no report under Netty's paranoid leak detection, through direct and
+  forwarded uploads, killed clients, a drain and aborted downloads. That was before downloads used `sendfile`.
 - **Rules P1 to P10** are in the classes that [the protocol](../docs/protocol.md#rules) lists.
 - **The deployment and the runbooks** ran with TLS in a private network and mount namespace, without systemd, with
   `cluster restart` in the place of `ssh`. So did the replacement of the CA and the gossip key.

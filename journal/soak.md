@@ -6,11 +6,12 @@ The other tests last a minute or less, and so cannot show a resource that grows 
 `bin/soak` ([method](../docs/fault-tests.md#soak)) reuses the fault tests' verified load. The benchmark's load was not
 tried, since it has no hook for sampling between operations.
 
-A gauge counts as bounded if its median in the last third of the run exceeds that in the second by no more than a fixed
-allowance. The allowances were set before the first run: 8 MiB of live heap, 48 MiB of resident memory, 24 descriptors, 16
-threads and 128 MiB of reclaimable space. A slower leak would pass, so read the medians too.
+A gauge counts as bounded if no sample exceeds its limit, and its median in the last third of the run exceeds that in the
+second by no more than a fixed allowance: 2 MiB of live heap, 8 MiB of resident memory, 8 descriptors, 4 threads and 16 MiB of
+reclaimable space. A slower leak would pass, so read the medians too. The first two runs had no limits, and allowances of
+8 MiB, 48 MiB, 24, 16 and 128 MiB.
 
-## Runs
+## First runs
 
 8 nodes and 3 ledger members with 256 MiB heaps and C1 only, 64 partitions, on a 32-vCPU AMD EPYC virtual machine that other
 work kept at a load average of up to 130. Both runs passed at their first attempt.
@@ -35,12 +36,28 @@ which only the short run covers. The hour's medians by third, for the permanent 
 | Disk space beyond the blobs' content, MiB | 7.7, 14.3, 21.5 | 1.1, 1.3, 1.5 |
 | Reclaimable space, MiB | 6.0, 10.1, 13.6 | |
 
+## Why memory rose
+
+A node's resident memory had risen by 20 and then 13 MiB per third, and the ledger's heap had not levelled off. Native memory
+tracking, `jcmd PID System.native_heap_info` and class histograms gave these causes. The runs used 4 or 6 CPUs that other work
+shared, with the data on a tmpfs, and each was made once.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A pool thread's native buffers were left to the collector, and idle threads end after 3 s | 100 successive threads that each wrote 200 KiB kept 82 MB | A new thread takes over the buffers of one that has ended |
+| The soak hid that: its heap sample ran a full collection on every node after each round | | Only one node's heap is sampled |
+| After the first change, every thread came to own a 2 MiB buffer for direct writes | With large blobs in the soak, the JVM's native buffers took 35 to 43 MiB after 15 minutes | The threads share these. 18 MiB after 13 minutes |
+| Each of about 45 malloc arenas kept up to 2 MiB of freed buffers | 9 MB free and constant with small blobs, but 32 to 40 MB with large ones | `MALLOC_ARENA_MAX=4`. After 7 rounds the three nodes had 342 to 347 MiB, against 352 to 362. Its effect on speed was not measured |
+| Ratis keeps the open log segment on the heap, and 4 MiB of small entries take hours to fill | 2,740 entries after 6 minutes | Segments of 512 KiB. The member's heap medians were then 15.5, 17.9 and 16.9 MiB over 37 minutes |
+
+`-XX:TrimNativeHeapInterval` was rejected: one trim returned only 4 to 9 MiB. The first guess, arenas alone, was wrong for the
+load of small blobs, under which their free memory did not grow.
+
+The node's cache of 32 MiB fills slowly under this load, so the soak fills it first on the node whose heap it samples.
+
 ## What still rises
 
-- **A node's resident memory** rose by 20 and then 13 MiB per third, and had not levelled off. After 45 minutes glibc held
-  39 MiB of free memory in 55 arenas (`jcmd PID System.native_heap_info`), probably because the idle threads of the pools
-  end and their successors take other arenas. The index grows too, by about 60 bytes a blob. `MALLOC_ARENA_MAX` is untried.
-- **Disk overhead and descriptors** rise with the stored data, an estimated 350 MiB a node at the end: record headers, garbage
-  below the compaction threshold, and open segments.
-- **The ledger's heap** was still filling its history of 4,096 epochs and its first log segment, so an hour does not show
-  where it stops.
+- **The index**, by about 60 bytes a blob, and Netty's buffer pools, in steps up to their peak use.
+- **Disk overhead and descriptors**, with the stored data: record headers, garbage below the compaction threshold, and open
+  segments.
+- **The ledger's history**, until it has 4,096 entries.
