@@ -13,21 +13,26 @@ from blackbox.checks.record import Record
 from blackbox.endpoint import Endpoint
 from blackbox.events import EventLog, read_events
 from blackbox.local.cluster import LocalCluster
-from blackbox.local.faults import FAULT_WEIGHTS, FAULTS_BY_NAME
+from blackbox.local.faults import FAULT_WEIGHTS, FAULTS_BY_NAME, PARTITION_WEIGHTS
+from blackbox.local.load import start_load
 from blackbox.local.run import record_local_run
 from blackbox.workload.recorder import OPERATION_INTERVAL_SECONDS, Recorder
 
 
 def run_local(arguments):
     faults = [FAULTS_BY_NAME[name] for name in arguments.fault]
-    faults += random.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()), k=arguments.random_faults)
+    print(f"seed {arguments.seed}", file=sys.stderr)
+    weights = FAULT_WEIGHTS | (PARTITION_WEIGHTS if "--partitionable" in arguments.cluster_option else {})
+    faults += random.Random(arguments.seed).choices(list(weights), list(weights.values()), k=arguments.random_faults)
     arguments.output_directory.mkdir(parents=True)
     record_path = arguments.output_directory / "record.jsonl"
     cluster = LocalCluster(arguments.installation, arguments.output_directory / "cluster")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         cluster.create(arguments.base_port, *arguments.cluster_option)
-        record_local_run(cluster, faults, record_path, arguments.request_interval)
+        with contextlib.ExitStack() as stack:
+            load = arguments.load and stack.enter_context(start_load(cluster, arguments.load, arguments.load_option))
+            record_local_run(cluster, faults, record_path, arguments.request_interval, load)
     finally:
         cluster.kill_all()
     return print_report([record_path], clock_error_seconds=0)
@@ -84,6 +89,9 @@ def create_parser():
     local.add_argument("--output-directory", type=parse_path, required=True, help="must not exist")
     local.add_argument("--fault", nargs="+", default=[], choices=FAULTS_BY_NAME, help="faults to inject first")
     local.add_argument("--random-faults", type=int, default=0, metavar="COUNT")
+    local.add_argument("--seed", type=int, default=random.getrandbits(32), help="selects the random faults")
+    local.add_argument("--load", type=parse_path, metavar="WORKLOAD", help="also run `bench generate` with this file")
+    local.add_argument("--load-option", action="append", default=[], help="passed to `bench generate`")
     local.add_argument("--base-port", type=int, default=0)
     local.add_argument("--cluster-option", action="append", default=[], help="passed to `cluster start`")
 

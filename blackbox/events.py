@@ -34,6 +34,7 @@ class Kind(enum.StrEnum):
     OPERATION = "operation"
     CANCEL = "cancel"
     FAULT = "fault"
+    LOAD_RESULT = "load_result"
     ASSERTION = "assertion"
 
 

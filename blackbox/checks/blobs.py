@@ -41,6 +41,13 @@ def check_two_copies(record):
             yield event, None if is_kept else f"at most {copy_count} nodes hold the saved blob"
 
 
+def check_load_answers(record):
+    """The load generator's failed operations do not count, since it does not know of the faults."""
+    for event in record.select(Kind.LOAD_RESULT):
+        counts = {name: event.details[name] for name in ("wrong_ops", "lost_blobs") if event.details[name]}
+        yield event, f"the load generator reported {counts}" if counts else None
+
+
 def check_fencing(record):
     """A write needs 2 replicas at its epoch, so it must fail once fewer than 2 nodes can still be there."""
     writes = record.select(Kind.WRITE)

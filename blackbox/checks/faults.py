@@ -69,13 +69,18 @@ def _select_on_minority_side(record, partition, events):
     """`details["in_force"]` is the interval in which the partition is certain to have dropped all traffic."""
     start, end = partition.details["in_force"]
     side = set(partition.details["targets"])
+
+    def is_on_side(event):
+        if event.recorder in side:
+            return event.target in side or event.target == JAVA_CLIENT
+        return event.target in side and partition.details.get("reaches_both_sides", False)
+
     return [
         event
         for event in events
         if start + record.clock_error_seconds < event.start
         and event.end < end - record.clock_error_seconds
-        and event.recorder in side
-        and (event.target in side or event.target == JAVA_CLIENT)
+        and is_on_side(event)
     ]
 
 

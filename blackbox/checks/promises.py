@@ -11,6 +11,7 @@ CHECKS = {
     "read-after-write": blobs.check_read_after_write,
     "content": blobs.check_content,
     "no-false-saved": blobs.check_no_false_saved,
+    "load-answers": blobs.check_load_answers,
     "two-copies": blobs.check_two_copies,
     "fencing": blobs.check_fencing,
     "monotonic-epochs": ledger.check_monotonic_epochs,

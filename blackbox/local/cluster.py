@@ -8,6 +8,7 @@ import signal
 import subprocess
 
 from blackbox.endpoint import Endpoint
+from blackbox.events import get_time
 from blackbox.polling import wait_until
 
 EXIT_TIMEOUT_SECONDS = 60
@@ -23,14 +24,29 @@ class LocalCluster:
         self.run_command("start", "--base-port", str(base_port), *START_OPTIONS, *options)
 
     def run_command(self, *arguments):
-        command = [self.installation / "bin" / "epochstore", "cluster", *arguments, "--dir", self.directory]
+        command = self._create_command(*arguments)
         result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"cluster {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
 
+    def partition_processes(self, names, duration_seconds):
+        """Cuts `names` off until the command ends, and returns the interval in which traffic was certainly dropped."""
+        end = get_time() + duration_seconds
+        command = self._create_command("partition", *names, f"--duration={duration_seconds}s")
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            output = process.stdout.readline()
+            start = get_time()
+            output += process.stdout.read()
+        if process.returncode != 0 or not output.startswith("cut off"):
+            raise RuntimeError(f"cluster partition exited with {process.returncode}: {output}")
+        return start, end
+
     def list_members(self):
         manifest = self._read_manifest()
         return [Endpoint(row["name"], row["admin_url"], manifest["admin_token"]) for row in manifest["ledger"]]
+
+    def get_admin_token(self):
+        return self._read_manifest()["admin_token"]
 
     def list_nodes(self):
         return [Endpoint(row["name"], row["http_url"]) for row in self._read_manifest()["nodes"]]
@@ -65,6 +81,9 @@ class LocalCluster:
     def kill_all(self):
         if (self.directory / "cluster.json").exists():
             self.kill_processes([endpoint.name for endpoint in self.list_members() + self.list_nodes()])
+
+    def _create_command(self, *arguments):
+        return [self.installation / "bin" / "epochstore", "cluster", *arguments, "--dir", self.directory]
 
     def _get_process(self, name):
         manifest = self._read_manifest()

@@ -6,17 +6,26 @@ import signal
 import time
 
 from blackbox.events import OK
+from blackbox.local.damage import damage_all_copies, damage_two_copies
 from blackbox.workload.blobs import create_blob
-from blackbox.workload.operators import MIN_NODE_COUNT, select_names
+from blackbox.workload.operators import select_names
 
 # On both sides of the cluster's down_timeout of 3 s.
 OUTAGE_SECONDS = (0.2, 1, 3, 5)
 # Above the cluster's repair_delay of 15 s.
 LONG_OUTAGE_SECONDS = 20
+# Longer than a request's deadline of 5 s, so that refusals arrive during the partition.
+PARTITION_SECONDS = 14
+# The processes are ready throughout a partition, so its recovery has a fixed time, as on separate machines.
+RECONNECT_SECONDS = 8
 BACKUP_AGE_SECONDS = 3
 SLOW_REPAIR_RATE = "64KiB"
 PAUSED_REPAIR_RATE = "0"
 FILLER_BLOB_SIZE = 2 << 20
+SHORT_PAUSE_SECONDS = 3
+# Above the 5 s over which a node measures its load.
+IDLE_SECONDS = 7
+SAMPLE_BLOB_COUNT = 200
 
 
 def kill_node(injector):
@@ -57,6 +66,15 @@ def silence_node(injector):
     _pause(injector, "silence_node", _choose_node(injector), LONG_OUTAGE_SECONDS)
 
 
+def partition_minority(injector):
+    """Cuts off a member and some nodes. Their HTTP ports stay open, and the Java client is with the majority."""
+    names = [_choose_member(injector), *random.sample(injector.list_node_names(), random.randint(1, 3))]
+    with injector.record_fault("minority_partition", names) as details:
+        details.update(in_force=(0, 0), reaches_both_sides=True)
+        details["in_force"] = injector.cluster.partition_processes(names, PARTITION_SECONDS)
+        time.sleep(RECONNECT_SECONDS)
+
+
 def wipe_node(injector):
     with injector.take_exclusive_control():
         _replace_directory(injector, "wipe_node", _choose_node(injector))
@@ -77,7 +95,10 @@ def restore_member(injector):
 
 def spawn_node(injector):
     """Supplies a node for the random operators to add, which lets them retire one."""
-    if len(select_names(injector.list_nodes(), "PENDING") + injector.list_node_names()) <= MIN_NODE_COUNT:
+    if (
+        len(select_names(injector.list_nodes(), "PENDING") + injector.list_node_names())
+        <= injector.recorder.min_node_count
+    ):
         injector.cluster.run_command("spawn")
         endpoint = injector.cluster.list_nodes()[-1]
         injector.expect(f"{endpoint.name} becomes ready", endpoint.is_ready)
@@ -129,6 +150,47 @@ def restart_ledger_in_maintenance(injector):
         _kill(injector, "kill_ledger_in_maintenance", injector.list_member_names())
         injector.expect(f"{name} is still in maintenance", lambda: injector.get_state(name) == "MAINTENANCE", 0)
         _kill_with_safe_node(injector, name)
+
+
+def drain_idle_cluster(injector):
+    """Drains in the largest waves, and reads the blobs without the drained node and one more."""
+    recorder = injector.recorder
+    with injector.take_exclusive_control():
+        name, other_name = random.sample(injector.list_node_names(), 2)
+        with recorder.suspend_clients():
+            time.sleep(IDLE_SECONDS)
+            injector.wait_for_operation(injector.submit_operation("drain", [name]))
+        clients = [client for client in injector.list_ready_clients() if client.endpoint.name not in (name, other_name)]
+        with injector.record_fault("stop_safe_node", [name]), injector.record_fault("kill_node", [other_name]):
+            injector.cluster.kill_processes([name, other_name])
+            for blob in random.sample(recorder.pool.saved, min(SAMPLE_BLOB_COUNT, len(recorder.pool.saved))):
+                random.choice(clients).read_blob(blob)
+            injector.restart_processes([name, other_name])
+
+
+def pause_without_migration(injector):
+    with injector.take_exclusive_control():
+        epoch = injector.get_fresh("/v1/cluster")["epoch"]
+        _pause(injector, "pause_node", _choose_node(injector), SHORT_PAUSE_SECONDS)
+        injector.wait_for_full_redundancy()
+        entries = injector.get_fresh(f"/v1/history?after_epoch={epoch}")["entries"]
+        migrations = [entry for entry in entries if entry["type"] == "failed" or "evacuate" in (entry["reason"] or "")]
+        injector.expect(f"a short pause starts no migration, found {migrations}", lambda: not migrations, 0)
+
+
+def kill_peer_of_safe_node(injector):
+    """A node in maintenance is no longer safe to stop once another full copy of one of its partitions is gone."""
+    with injector.take_exclusive_control():
+        name, peer_name, _ = injector.get_fresh(f"/v1/blobs/{create_blob().digest}")["current"]
+        injector.wait_for_operation(injector.submit_operation("maintenance", [name]))
+
+        def is_withdrawn():
+            return not next(node for node in injector.list_nodes() if node["name"] == name)["safe_to_stop"]
+
+        with injector.record_fault("kill_node", [peer_name]), injector.limit_repair_rate(PAUSED_REPAIR_RATE):
+            injector.cluster.kill_processes([peer_name])
+            injector.expect(f"safe_to_stop of {name} is withdrawn", is_withdrawn)
+            injector.restart_processes([peer_name])
 
 
 def fill_drain_target(injector):
@@ -230,5 +292,11 @@ FAULT_WEIGHTS = {
     interrupt_drain: 1,
     remove_last_copies: 1,
     restart_ledger_in_maintenance: 1,
+    drain_idle_cluster: 1,
+    pause_without_migration: 1,
+    kill_peer_of_safe_node: 1,
+    damage_two_copies: 2,
+    damage_all_copies: 1,
 }
-FAULTS_BY_NAME = {fault.__name__: fault for fault in (*FAULT_WEIGHTS, fill_drain_target)}
+PARTITION_WEIGHTS = {partition_minority: 4}
+FAULTS_BY_NAME = {fault.__name__: fault for fault in (*FAULT_WEIGHTS, *PARTITION_WEIGHTS, fill_drain_target)}

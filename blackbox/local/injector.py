@@ -23,15 +23,19 @@ class Injector:
 
     @contextlib.contextmanager
     def record_fault(self, fault_type, names):
-        """Records a fault that lasts for the block, and then until each process in `names` is ready or retired."""
+        """Records a fault that lasts for the block, and then until each process in `names` is ready or retired.
+
+        The block may add to the yielded details.
+        """
         start = get_time()
+        details = {"type": fault_type, "targets": names}
         try:
-            yield
+            yield details
             for name in names:
                 endpoint = self.cluster.get_endpoint(name)
                 self.expect(f"{name} becomes ready", lambda: endpoint.is_ready() or self.get_state(name) == "RETIRED")
         finally:
-            self.recorder.log.append(Kind.FAULT, start, details={"type": fault_type, "targets": names})
+            self.recorder.log.append(Kind.FAULT, start, details=details)
 
     def expect(self, expectation, get_result, timeout_seconds=RECOVERY_TIMEOUT_SECONDS):
         """Records whether `get_result` returns a truthy result within `timeout_seconds`, and returns that result."""
@@ -52,6 +56,9 @@ class Injector:
 
     def list_node_names(self):
         return select_names(self.list_nodes(), "ACTIVE", *OUT_OF_SERVICE_STATES)
+
+    def list_ready_clients(self):
+        return [client for client in self.recorder.http_clients if client.endpoint.is_ready()]
 
     def list_member_names(self):
         return [member.name for member in self.admin.members]

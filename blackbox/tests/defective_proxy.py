@@ -94,8 +94,16 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
+    def read_body(self):
+        if "transfer-encoding" not in self.headers:
+            return self.rfile.read(int(self.headers.get("content-length", 0)))
+        body = b""
+        while chunk := self.rfile.read(int(self.rfile.readline(), 16) + len(b"\r\n")).removesuffix(b"\r\n"):
+            body += chunk
+        return body
+
     def handle_request(self):
-        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        body = self.read_body()
         headers = {name: self.headers[name] for name in FORWARDED_HEADERS if name in self.headers}
         request = Request(self.command, self.path, body, headers)
         response = self.server.defect(

@@ -76,6 +76,12 @@ class CheckTest(unittest.TestCase):
     def test_unwritten_blob_is_not_saved(self):
         self.assert_distinguishes("no-false-saved", [create_event(Kind.FIND_MISSING, 2)], [WRITE], [])
 
+    def test_only_wrong_answers_and_lost_blobs_of_the_load_count(self):
+        counts = {"failed_ops": 1, "wrong_ops": 0, "lost_blobs": 0}
+        for name in ("wrong_ops", "lost_blobs"):
+            kept, broken = ([create_event(Kind.LOAD_RESULT, 0, **(counts | {name: count}))] for count in (0, 1))
+            self.assert_distinguishes("load-answers", [], kept, broken)
+
     def test_only_a_lost_disk_excuses_a_single_copy(self):
         common = [WRITE, create_event(Kind.LOCATE, 12, holders=["node-1"], unknown=[])]
         kept, broken = ([create_fault(fault_type, "node-2")] for fault_type in ("wipe_node", "kill_node"))
@@ -167,6 +173,12 @@ class CheckTest(unittest.TestCase):
     def test_minority_refuses_writes(self):
         kept, broken = ([create_event(Kind.WRITE, start)] for start in (18.5, 12))
         self.assert_distinguishes("minority-refuses", [PARTITION], kept, broken)
+
+    def test_recorder_that_reaches_both_sides_checks_only_the_minority(self):
+        partition = create_fault("minority_partition", "node-1", "ledger-1")
+        partition.details["reaches_both_sides"] = True
+        kept, broken = ([create_event(Kind.WRITE, 12, target=name)] for name in ("node-2", "node-1"))
+        self.assert_distinguishes("minority-refuses", [partition], kept, broken)
 
     def test_minority_refuses_changes(self):
         kept, broken = ([create_operation(12, outcome)] for outcome in ("NO_QUORUM", OK))

@@ -8,6 +8,10 @@ import random
 MAX_SIZES = (256, 8 << 10, 128 << 10, 2 << 20, 5 << 20)
 MAX_SIZE_WEIGHTS = (500, 450, 45, 4, 1)
 MIN_SIZE = 16
+# The documented sizes at which a blob takes another path through the gateway, the network or the store.
+SIZE_LIMITS = (64 << 10, 128 << 10, 256 << 10, 768 << 10, 1 << 20, 2 << 20, 4 << 20)
+MAX_LARGE_SIZE = 10 << 20
+HOT_BLOB_COUNT = 4
 RECENT_BLOB_COUNT = 8
 RECENT_LOCATED_BLOB_COUNT = 32
 
@@ -33,18 +37,39 @@ def create_blob(size=None):
     return Blob(seed, size, compute_digest(random.Random(seed).randbytes(size)))
 
 
+def create_large_blob():
+    """Returns a blob within one byte of a size limit, or of a log-uniform size from 64 KiB to `MAX_LARGE_SIZE`."""
+    if random.random() < 0.5:
+        return create_blob(random.choice(SIZE_LIMITS) + random.randint(-1, 1))
+    return create_blob(int(SIZE_LIMITS[0] * (MAX_LARGE_SIZE / SIZE_LIMITS[0]) ** random.random()))
+
+
+def choose_range(blob):
+    """Returns the first and last offset of a range, which often starts or ends next to a size limit."""
+    offsets = [limit + delta for limit in SIZE_LIMITS for delta in (-1, 0) if limit < blob.size]
+    return sorted(random.choice((random.randrange(blob.size), random.choice([0, *offsets]))) for _ in range(2))
+
+
 class BlobPool:
     """The blobs that the threads of a recorder share. The lists only grow, so they need no lock."""
 
     def __init__(self):
         self.saved = []
+        self.large = []
         self.located = []
         self.unacknowledged = []
 
+    def add_saved(self, blob):
+        self.saved.append(blob)
+        if blob.size >= SIZE_LIMITS[0]:
+            self.large.append(blob)
+
+    def choose_large(self):
+        """Returns a recently saved or any saved blob of at least 64 KiB, or None if there is none."""
+        return random.choice(random.choice((self.large[-RECENT_BLOB_COUNT:], self.large))) if self.large else None
+
     def choose_saved(self):
-        """Returns a recently saved, a recently located or any saved blob, or None if there is none."""
-        candidates = random.choice(
-            (self.saved[-RECENT_BLOB_COUNT:], self.located[-RECENT_LOCATED_BLOB_COUNT:], self.saved)
-        )
-        candidates = candidates or self.saved
+        """Returns a hot, a recently saved, a recently located or any saved blob, or None if there is none."""
+        hot, recent = self.saved[:HOT_BLOB_COUNT], self.saved[-RECENT_BLOB_COUNT:]
+        candidates = random.choice((hot, recent, self.located[-RECENT_LOCATED_BLOB_COUNT:], self.saved)) or self.saved
         return random.choice(candidates) if candidates else None

@@ -1,11 +1,14 @@
 """A client of one storage node's HTTP data API."""
 
+import concurrent.futures
 import random
 
 from blackbox.events import NOT_FOUND, OK, WRONG_CONTENT, Kind, get_time
-from blackbox.workload.blobs import compute_digest, create_blob
+from blackbox.workload.blobs import choose_range, compute_digest, create_blob, create_large_blob
 
 MAX_STAMP_AGE_EPOCHS = 20
+CONCURRENT_READER_COUNT = 4
+READS_AFTER_WRITE_COUNT = 2
 
 
 class HttpClient:
@@ -26,30 +29,58 @@ class HttpClient:
     def send_random_read(self):
         blob = self._pool.choose_saved()
         if blob:
-            actions = (self.read_blob, self._read_range, self._read_size, self.find_missing)
+            actions = (self.read_blob, self.read_range, self._read_size, self.find_missing)
             random.choices(actions, (16, 2, 1, 1))[0](blob)
+
+    def transfer_large_blobs(self):
+        """Writes a large blob, and reads that and an earlier one, both whole and in part."""
+        blob = create_large_blob()
+        self.write_blob(blob)
+        for target_blob in filter(None, (blob, self._pool.choose_large())):
+            for read in random.sample((self.read_blob, self.read_range, self.read_range), 3):
+                read(target_blob)
+
+    def read_during_write(self):
+        """Reads a new blob on several connections while it is written, so that a stale "absent" could be reused."""
+        blob = create_blob()
+
+        def read_repeatedly(write):
+            while not write.done():
+                self.read_blob(blob)
+            for _ in range(READS_AFTER_WRITE_COUNT):
+                self.read_blob(blob)
+
+        self.read_blob(blob)
+        with concurrent.futures.ThreadPoolExecutor(1 + CONCURRENT_READER_COUNT) as executor:
+            write = executor.submit(self.write_blob, blob)
+            list(executor.map(read_repeatedly, [write] * CONCURRENT_READER_COUNT))
+            write.result()
 
     def write_blob(self, blob, is_duplicate=False, stamp=None):
         content = blob.generate_content()
+        # http.client sends an iterator with the chunked transfer coding.
+        body = iter((content[: blob.size // 2], content[blob.size // 2 :])) if random.random() < 0.2 else content
         headers = {} if stamp is None else {"Epochstore-Epoch": str(stamp)}
         method, path = random.choice((("PUT", f"/cas/{blob.digest}"), ("POST", "/cas")))
         start = get_time()
-        response = self.endpoint.send_request(method, path, content, headers)
+        response = self.endpoint.send_request(method, path, body, headers)
         outcome = response.outcome
         if outcome == OK and method == "POST" and response.parse_json().get("digest") != blob.digest:
             outcome = WRONG_CONTENT
         self._record(Kind.WRITE, start, blob, response, outcome, is_duplicate=is_duplicate, stamp=stamp)
         if not is_duplicate:
-            (self._pool.saved if outcome == OK else self._pool.unacknowledged).append(blob)
+            (self._pool.add_saved if outcome == OK else self._pool.unacknowledged.append)(blob)
         return outcome
 
     def read_blob(self, blob, kind=Kind.READ):
         return self._read(kind, blob, "GET", {}, lambda response: compute_digest(response.body) == blob.digest)
 
-    def _read_range(self, blob):
-        first, last = sorted(random.randrange(blob.size) for _ in range(2))
-        expected = blob.generate_content()[first : last + 1]
-        headers = {"Range": f"bytes={first}-{last}"}
+    def read_range(self, blob):
+        first, last = choose_range(blob)
+        forms = (f"{first}-{last}", last + 1), (f"{first}-", blob.size), (f"-{blob.size - first}", blob.size)
+        range_text, end = random.choices(forms, (4, 1, 1))[0]
+        expected = blob.generate_content()[first:end]
+        headers = {"Range": f"bytes={range_text}"}
         self._read(Kind.READ, blob, "GET", headers, lambda response: response.body == expected)
 
     def _read_size(self, blob):
@@ -76,7 +107,7 @@ class HttpClient:
                 outcome = "UNDECIDED" if blob.digest in answer["undecided"] else NOT_FOUND
             self._record(Kind.FIND_MISSING, start, blob, response, outcome)
             if outcome == OK and blob is not saved_blob:
-                self._pool.saved.append(blob)
+                self._pool.add_saved(blob)
 
     def _record(self, kind, start, blob, response, outcome, **details):
         self._last_epoch = response.epoch or self._last_epoch

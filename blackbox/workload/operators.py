@@ -3,7 +3,7 @@
 import random
 
 OUT_OF_SERVICE_STATES = ("ENTERING_MAINTENANCE", "MAINTENANCE", "DRAINING", "DRAINED")
-# Retiring is permanent, so it stops at this number of nodes.
+# Retiring is permanent, so by default it stops at this number of nodes.
 MIN_NODE_COUNT = 6
 
 
@@ -12,7 +12,8 @@ def select_names(nodes, *states):
 
 
 class Operator:
-    def __init__(self, admin, member):
+    def __init__(self, admin, member, min_node_count):
+        self._min_node_count = min_node_count
         self._admin = admin
         self._member = member
         self._cluster = None
@@ -55,7 +56,7 @@ class Operator:
 
     def _retire_node(self):
         is_retiring = any(operation["type"] == "retire" for operation in self._cluster["operations"])
-        if not is_retiring and len(select_names(self._nodes, "ACTIVE", *OUT_OF_SERVICE_STATES)) > MIN_NODE_COUNT:
+        if not is_retiring and len(select_names(self._nodes, "ACTIVE", *OUT_OF_SERVICE_STATES)) > self._min_node_count:
             nodes = self._choose_names(1, "ACTIVE", "DRAINED")
             self._submit("retire", nodes, expected_epoch=self._cluster["epoch"])
 

@@ -12,12 +12,22 @@ from blackbox.workload.admin_client import AdminClient
 from blackbox.workload.blobs import BlobPool
 from blackbox.workload.http_client import HttpClient
 from blackbox.workload.java_client import JavaClient
-from blackbox.workload.operators import Operator
+from blackbox.workload.operators import MIN_NODE_COUNT, Operator
 
 OBSERVATION_INTERVAL_SECONDS = 0.2
 OPERATION_INTERVAL_SECONDS = 2
+# As a multiple of the request interval.
+SPECIAL_REQUEST_INTERVAL_FACTOR = 8
 FINAL_TIMEOUT_SECONDS = 120
 FINAL_READ_THREAD_COUNT = 4
+
+
+@contextlib.contextmanager
+def _acquire_locks(locks):
+    with contextlib.ExitStack() as stack:
+        for lock in locks:
+            stack.enter_context(lock)
+        yield
 
 
 class Recorder:
@@ -27,38 +37,43 @@ class Recorder:
         self.log = log
         self.admin = AdminClient(members, log)
         self.http_clients = []
-        self._pool = BlobPool()
+        self.pool = BlobPool()
+        self.min_node_count = MIN_NODE_COUNT
         self._request_interval_seconds = request_interval_seconds
         self._stop_event = threading.Event()
         self._threads = []
         self._errors = []
         self._java_client = None
         self._operator_locks = []
+        self._client_locks = []
         for member in members:
             self._start_loop(functools.partial(self._observe_member, member), OBSERVATION_INTERVAL_SECONDS)
+        for action in (HttpClient.transfer_large_blobs, HttpClient.read_during_write):
+            interval_seconds = SPECIAL_REQUEST_INTERVAL_FACTOR * request_interval_seconds
+            self._start_loop(functools.partial(self._run_on_any_client, action), interval_seconds)
 
     def start_http_client(self, endpoint):
-        client = HttpClient(endpoint, self.log, self._pool)
+        client = HttpClient(endpoint, self.log, self.pool)
         self.http_clients.append(client)
         self._start_loop(client.send_random_write, 2 * self._request_interval_seconds)
         self._start_loop(client.send_random_read, self._request_interval_seconds)
 
     def start_java_client(self, installation, seeds):
-        self._java_client = JavaClient(installation, seeds, self.log, self._pool)
+        self._java_client = JavaClient(installation, seeds, self.log, self.pool)
         self._start_loop(self._java_client.write_and_read, self._request_interval_seconds)
 
     def start_operators(self, interval_seconds=OPERATION_INTERVAL_SECONDS):
+        """The operators retire nodes down to one less than there are HTTP clients now, to keep the capacity."""
+        self.min_node_count = max(MIN_NODE_COUNT, len(self.http_clients) - 1)
         for member in self.admin.members:
-            lock = threading.Lock()
-            self._operator_locks.append(lock)
-            self._start_loop(Operator(self.admin, member).send_random_request, interval_seconds, lock)
+            operator = Operator(self.admin, member, self.min_node_count)
+            self._start_loop(operator.send_random_request, interval_seconds, is_operator=True)
 
-    @contextlib.contextmanager
     def suspend_operators(self):
-        with contextlib.ExitStack() as stack:
-            for lock in self._operator_locks:
-                stack.enter_context(lock)
-            yield
+        return _acquire_locks(self._operator_locks)
+
+    def suspend_clients(self):
+        return _acquire_locks(self._client_locks)
 
     def stop_workload(self):
         """Ends all threads, and raises the first exception that ended one of them."""
@@ -86,16 +101,23 @@ class Recorder:
             wait_until(try_read, deadline - get_time())
 
         with concurrent.futures.ThreadPoolExecutor(FINAL_READ_THREAD_COUNT) as executor:
-            list(executor.map(read_blob, set(self._pool.saved)))
+            list(executor.map(read_blob, set(self.pool.saved)))
 
     def _observe_member(self, member):
         self.admin.observe_member(member)
-        if self._pool.saved:
-            blob = random.choice((self._pool.saved[-1], random.choice(self._pool.saved)))
+        if self.pool.saved:
+            blob = random.choice((self.pool.saved[-1], random.choice(self.pool.saved)))
             if self.admin.locate_blob(member, blob):
-                self._pool.located.append(blob)
+                self.pool.located.append(blob)
 
-    def _start_loop(self, action, mean_interval_seconds, lock=contextlib.nullcontext()):
+    def _run_on_any_client(self, action):
+        if self.http_clients:
+            action(random.choice(self.http_clients))
+
+    def _start_loop(self, action, mean_interval_seconds, is_operator=False):
+        lock = threading.Lock()
+        (self._operator_locks if is_operator else self._client_locks).append(lock)
+
         def run_loop():
             try:
                 while not self._stop_event.wait(random.uniform(0, 2 * mean_interval_seconds)):
