@@ -59,6 +59,10 @@ class Endpoint:
             connection.close()
             return Response()
 
+    def close_connection(self):
+        """The calling thread's next request opens a new connection."""
+        self._get_connection().close()
+
     def is_ready(self):
         return self.send_request("GET", "/readyz").outcome == OK
 

@@ -4,12 +4,12 @@ import contextlib
 import json
 import os
 import pathlib
+import select
 import signal
 import subprocess
 
 from blackbox.endpoint import Endpoint
 from blackbox.events import get_time
-from blackbox.polling import wait_until
 
 EXIT_TIMEOUT_SECONDS = 60
 START_OPTIONS = ("--partitions", "64", "--heap", "384m", "--set", "down_timeout=3s", "--set", "repair_delay=15s")
@@ -29,17 +29,18 @@ class LocalCluster:
         if result.returncode != 0:
             raise RuntimeError(f"cluster {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
 
+    @contextlib.contextmanager
     def partition_processes(self, names, duration_seconds):
-        """Cuts `names` off until the command ends, and returns the interval in which traffic was certainly dropped."""
+        """Cuts `names` off, yields the interval in which traffic is certainly dropped, and waits for the heal."""
         end = get_time() + duration_seconds
         command = self._create_command("partition", *names, f"--duration={duration_seconds}s")
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
             output = process.stdout.readline()
-            start = get_time()
+            if output.startswith("cut off"):
+                yield get_time(), end
             output += process.stdout.read()
         if process.returncode != 0 or not output.startswith("cut off"):
             raise RuntimeError(f"cluster partition exited with {process.returncode}: {output}")
-        return start, end
 
     def list_members(self):
         manifest = self._read_manifest()
@@ -74,9 +75,17 @@ class LocalCluster:
                 os.kill(self._get_process(name)["pid"], signal_number)
 
     def kill_processes(self, names):
-        self.send_signal(names, signal.SIGKILL)
-        if not wait_until(lambda: not any(map(self.is_running, names)), EXIT_TIMEOUT_SECONDS):
-            raise RuntimeError(f"one of {names} still runs {EXIT_TIMEOUT_SECONDS} s after SIGKILL")
+        """Waits on pidfds, since a process loses its command line before its last thread has closed its ports."""
+        with contextlib.ExitStack() as stack:
+            descriptors = {}
+            for name in filter(self.is_running, names):
+                with contextlib.suppress(ProcessLookupError):
+                    descriptors[name] = os.pidfd_open(self._get_process(name)["pid"])
+                    stack.callback(os.close, descriptors[name])
+            self.send_signal(names, signal.SIGKILL)
+            for name, descriptor in descriptors.items():
+                if not select.select([descriptor], [], [], EXIT_TIMEOUT_SECONDS)[0]:
+                    raise RuntimeError(f"{name} still runs {EXIT_TIMEOUT_SECONDS} s after SIGKILL")
 
     def kill_all(self):
         if (self.directory / "cluster.json").exists():

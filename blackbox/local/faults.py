@@ -1,5 +1,7 @@
 """The faults and scenarios of a local run. Each stays within the documented failure model, and ends recovered."""
 
+import concurrent.futures
+import contextlib
 import random
 import shutil
 import signal
@@ -26,6 +28,7 @@ SHORT_PAUSE_SECONDS = 3
 # Above the 5 s over which a node measures its load.
 IDLE_SECONDS = 7
 SAMPLE_BLOB_COUNT = 200
+PARTITION_BLOB_COUNT = 60
 
 
 def kill_node(injector):
@@ -68,11 +71,26 @@ def silence_node(injector):
 
 def partition_minority(injector):
     """Cuts off a member and some nodes. Their HTTP ports stay open, and the Java client is with the majority."""
-    names = [_choose_member(injector), *random.sample(injector.list_node_names(), random.randint(1, 3))]
-    with injector.record_fault("minority_partition", names) as details:
-        details.update(in_force=(0, 0), reaches_both_sides=True)
-        details["in_force"] = injector.cluster.partition_processes(names, PARTITION_SECONDS)
-        time.sleep(RECONNECT_SECONDS)
+    recorder = injector.recorder
+    with contextlib.ExitStack() as stack:
+        # `minority-reads` needs blobs that were located in the epoch in which the partition begins.
+        with recorder.suspend_operators():
+            names = [_choose_member(injector), *random.sample(injector.list_node_names(), random.randint(1, 3))]
+            blobs = [
+                blob for blob in _sample_saved_blobs(recorder, PARTITION_BLOB_COUNT) if _is_held(injector, blob, names)
+            ]
+            details = stack.enter_context(injector.record_fault("minority_partition", names))
+            details.update(in_force=(0, 0), reaches_both_sides=True)
+            stack.callback(time.sleep, RECONNECT_SECONDS)
+            details["in_force"] = stack.enter_context(injector.cluster.partition_processes(names, PARTITION_SECONDS))
+        clients = [client for client in recorder.http_clients if client.endpoint.name in names]
+
+        def read_and_write(blob):
+            random.choice(clients).read_blob(blob)
+            random.choice(clients).write_blob(create_blob())
+
+        with concurrent.futures.ThreadPoolExecutor(PARTITION_BLOB_COUNT) as executor:
+            list(executor.map(read_and_write, blobs))
 
 
 def wipe_node(injector):
@@ -163,7 +181,7 @@ def drain_idle_cluster(injector):
         clients = [client for client in injector.list_ready_clients() if client.endpoint.name not in (name, other_name)]
         with injector.record_fault("stop_safe_node", [name]), injector.record_fault("kill_node", [other_name]):
             injector.cluster.kill_processes([name, other_name])
-            for blob in random.sample(recorder.pool.saved, min(SAMPLE_BLOB_COUNT, len(recorder.pool.saved))):
+            for blob in _sample_saved_blobs(recorder, SAMPLE_BLOB_COUNT):
                 random.choice(clients).read_blob(blob)
             injector.restart_processes([name, other_name])
 
@@ -210,6 +228,15 @@ def _write_filler_blobs(injector):
     """Returns whether a write failed with NO_SPACE."""
     clients = injector.recorder.http_clients
     return "NO_SPACE" in [client.write_blob(create_blob(FILLER_BLOB_SIZE)) for client in clients]
+
+
+def _sample_saved_blobs(recorder, max_count):
+    return random.sample(recorder.pool.saved, min(max_count, len(recorder.pool.saved)))
+
+
+def _is_held(injector, blob, names):
+    location = injector.admin.locate_blob(random.choice(injector.admin.members), blob)
+    return location and not set(names).isdisjoint(location["holders"])
 
 
 def _choose_node(injector):

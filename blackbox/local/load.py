@@ -8,7 +8,7 @@ import time
 from blackbox.events import Kind, get_time
 
 # For the start of the JVM and the preload.
-PREPARATION_SECONDS = 15
+PREPARATION_SECONDS = 30
 DEFAULT_WARMUP_SECONDS = 10
 RESULT_FIELDS = ("wrong_ops", "lost_blobs", "failed_ops", "offered_ops_per_s", "goodput_ops_per_s", "problems")
 

@@ -49,12 +49,12 @@ class AdminClient:
         return not answer["stale"]
 
     def locate_blob(self, member, blob):
-        """Records the holders of `blob`, and returns whether `member` gave a fresh answer."""
+        """Records the holders of `blob`, and returns the answer of `member`, or None if it was not fresh."""
         start = get_time()
         answer = self.get_fresh(f"/v1/blobs/{blob.digest}", member)
         if answer:
             self._log.append(Kind.LOCATE, start, target=member.name, digest=blob.digest, details=answer)
-        return bool(answer)
+        return answer
 
     def submit_operation(self, member, operation_type, nodes, is_unsafe=False, **fields):
         """Submits a request whose unique `reason` identifies it in the history, and returns its event."""

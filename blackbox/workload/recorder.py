@@ -111,8 +111,11 @@ class Recorder:
                 self.pool.located.append(blob)
 
     def _run_on_any_client(self, action):
+        """Uses a new connection, since one that was idle during a power loss is reset at its next use."""
         if self.http_clients:
-            action(random.choice(self.http_clients))
+            client = random.choice(self.http_clients)
+            action(client)
+            client.endpoint.close_connection()
 
     def _start_loop(self, action, mean_interval_seconds, is_operator=False):
         lock = threading.Lock()
