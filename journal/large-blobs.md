@@ -67,15 +67,75 @@ PUT/s is 16% worse here, and its CPU gain does not show. The warm-up ended after
 cause of the lower rate is that a direct write waits for the device after each 2 MiB, where the page cache overlapped the copy with
 the transfer, and this disk was busy with other work. Two buffers in flight would restore the overlap; that is not built.
 
-## What remains in a GET
+## From the page cache to the socket
 
-Of the servers' samples, 50% were in the kernel (two copies, and wake-ups at 9%), 27% in compiled code (two copies and the
-CRC32C), 16% in the JVM (mostly the compiler) and 5% in zeroing arrays. A node's one loop spends about 0.95 ms on each MiB that
-it sends, so 6 nodes cannot exceed about 6,300 GET/s, however many cores they have.
+A GET still copied its content four times on the node, and the node's loop spent 0.95 ms on each MiB. The runs from here on
+have 64 operations in flight and 6 to 10 s of warm-up. SeaweedFS served 10,300 to 10,730 GET/s on the same guests, at 1.03 to 1.07 ms.
 
-`sendfile` would remove all four copies. It was not built: the checksum must be verified before the bytes leave, and compaction
-may punch a hole in a range while the socket still refers to its pages. A range read has no SHA-256 to catch that. Pooled direct
-buffers from the disk to the socket are the safer next step, with the bulk connections on a loop of their own.
+The first roofline was a C program with one sender and one receiver. The sender needed 0.38 ms for each MiB with `pread` and `write`,
+and 0.45 ms with `sendfile`. So pooled direct buffers came first, and were expected to be enough. **That was wrong**: one pair of
+cores does not saturate the memory, and 32 do. Under load the same two copies took 0.6 ms, and 12 nodes were no faster than 6.
+
+| Variant | GET/s | Server CPU (ms) |
+|---|---|---|
+| Four copies (`eb3d349`), alternating with the next | 4,787; 5,363; 5,479 | 1.56; 1.50; 1.49 |
+| Pooled buffers (`df91166`) | 5,934; 5,932; 6,050 | 1.29; 1.36; 1.38 |
+| Pooled buffers, on another guest, like all rows below | 5,992; 6,266; 6,249 | 1.44; 1.35; 1.32 |
+| With `SO_RCVLOWAT` | 6,248; 6,285; 6,281 | 1.39; 1.35; 1.35 |
+| The same on 12 nodes | 6,279; 6,276; 6,164 | 1.69; 1.67; 1.66 |
+| `sendfile` and `SO_RCVLOWAT` | 8,366; 8,351; 8,996 | 0.87; 0.83; 0.81 |
+| The same on 12 nodes | 9,169; 8,980; 9,039 | 0.99; 1.01; 1.01 |
+
+`sendfile` hands over 64 KiB at a time. The receiver kept up and slept after each, and 23% of the servers' samples were its
+wake-ups. `SO_RCVLOWAT`, set to what the frame still lacks, halved that share. @@LOW
+
+`sendfile` had been rejected because reclamation can punch a hole in pages that a socket still refers to, which a range read
+would not notice. No lock can prevent that, since the kernel keeps the pages until the receiver has read them. So the record's
+CRC32C now travels with the bytes. The node still verifies it first, in pieces that fit the CPU's cache, so that damage is
+reported as before and the loop finds the pages in memory. Sending from other threads was not built for reads: the loops are two
+thirds busy.
+
+The limit is now the generator. It needs 1.8 to 2.0 ms for a GET on 20 cores, where SeaweedFS's client needs 0.8. Of its samples,
+30% were SHA-256, which the peers' clients do not compute, 16% the comparison of the content, 11% the socket's copy, 9% the new
+array and 6% the CRC32C. With 128 or 256 operations in flight it used 17 to 18 cores, for 8,300 to 9,000 GET/s.
+
+## From the socket to the disk
+
+A received MiB was copied to an array that lived until its batch was durable, long enough to be promoted. The heap grew and
+shrank, and in one profile 27% of the servers' samples cleared pages. Now the content stays in the socket's buffers. With the data
+in memory and 32 operations in flight, alternating; the first pair also paid for memory that the guest had never touched:
+
+| | Array | Socket buffers |
+|---|---|---|
+| PUT/s | 315; 912; 1,056 | 599; 1,098; 1,155 |
+| Server CPU per PUT (ms) | 25.1; 11.5; 10.4 | 15.7; 10.1; 9.4 |
+| p99 (ms) | 440; 154; 98 | 111; 80; 88 |
+
+The same profile showed sync reading blobs that the client was still sending to the slowest replica. A node now leaves a blob
+alone for 2 s after it has asked a client for the content. @@EXP
+
+In a profile at 10.8 ms for a PUT on the disk, SHA-256 took 2.0 ms, the sockets' copy 1.0, the copies in user space 0.7 and the
+CRC32C 0.5. These 4.2 ms are already about half of Ceph's whole cost. The JVM, mostly its compiler, took 1.8, and the interpreter 0.7:
+at a few hundred requests a second, a node's code stays cold for longer than the disk's write cache lasts. The rest is other Java
+code and the kernel. Only fewer hashes would reach the target, and a replica that trusts another's hash can acknowledge wrong bytes.
+
+## Streams
+
+The hashing thread waited for the loop between two tasks. It now takes its chunks from a queue. Together with the pooled buffers,
+a 4 GiB download from memory rose from 897, 1,002 and 1,046 MB/s to 1,326, 1,419 and 1,358. The JDK hashes about 1,450.
+
+An upload was bound by the client's loop, which copied and sent each chunk three times. Each replica's chunks now leave from a socket
+thread. @@STREAM
+
+The first uploads to memory reached only 200 to 390 MB/s, and looked like a regression of the new code. The writers spent their time on
+pages that the guest had never touched; the rates above are with recycled pages. A handler with its own executor in Netty's pipeline was
+the first form of the socket threads, and threw at shutdown, when one of its two threads had ended.
+
+## The disk's two rates
+
+The disk was thought to have a token bucket. But `dd` rewrote the same 2 GB sixteen times at 1,450 to 2,020 MB/s, while rounds of 2 GB
+to new files gave 3,010, 2,552, 2,089, 2,186, 2,175, 2,035, 934, 445, 924 and 1,891. That fits a write cache of the host, of about 12 GB,
+which empties at about 400 MB/s; the host could not be inspected. `bench micro --idle` lets it empty before each run.
 
 ## One home replica for each blob
 

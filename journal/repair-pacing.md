@@ -31,3 +31,15 @@ Pulls that follow a new map wait a random time of up to 100 ms. The linear floor
 The cost is time. The drain took 6.5 s with large waves and takes about 40 s now, partly because it is still running when a
 node is killed and then waits for that node. A second copy is restored at the full budget, and so is everything on a node
 without clients.
+
+## Waves on an idle cluster
+
+Reports are committed twice a second, so waves of 16 MiB or 4 partitions left the disks of an idle cluster waiting.
+
+A wave that follows the measured fetch rate was rejected without a run. It would grow under load too, as the floor rises, and its
+2 s window is longer than a small drain. A switch between idle and busy would have a cliff. So the size is 4 s of the node's repair
+budget, divided by 1 + r/2 for r requests a second on a node. From r = 510 it is `wave_size`, so no workload's waves change. A low
+budget also keeps waves small, and a cancellation prompt.
+
+Ten nodes with 1 MiB blobs, and two drains of 1.2 to 1.4 GB with each version: 261 and 240 MB/s before, and 948 and 1,126 after.
+The newer version also had the pooled buffers of large-blobs.md. Bytes moved were 1.00 times the minimum in all four.
