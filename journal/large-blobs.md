@@ -87,7 +87,8 @@ cores does not saturate the memory, and 32 do. Under load the same two copies to
 | The same on 12 nodes | 9,169; 8,980; 9,039 | 0.99; 1.01; 1.01 |
 
 `sendfile` hands over 64 KiB at a time. The receiver kept up and slept after each, and 23% of the servers' samples were its
-wake-ups. `SO_RCVLOWAT`, set to what the frame still lacks, halved that share. @@LOW
+wake-ups. `SO_RCVLOWAT`, set to what the frame still lacks, halved that share. In alternating runs with `sendfile`, it raised
+GET/s from 5,815, 6,805 and 6,504 to 7,526, 8,168 and 7,974, and cut the CPU from 1.11 to 0.83 ms. So neither change gains much alone.
 
 `sendfile` had been rejected because reclamation can punch a hole in pages that a socket still refers to, which a range read
 would not notice. No lock can prevent that, since the kernel keeps the pages until the receiver has read them. So the record's
@@ -111,8 +112,11 @@ in memory and 32 operations in flight, alternating; the first pair also paid for
 | Server CPU per PUT (ms) | 25.1; 11.5; 10.4 | 15.7; 10.1; 9.4 |
 | p99 (ms) | 440; 154; 98 | 111; 80; 88 |
 
-The same profile showed sync reading blobs that the client was still sending to the slowest replica. A node now leaves a blob
-alone for 2 s after it has asked a client for the content. @@EXP
+In the same profile the read threads were busy, although no client read: sync was fetching third copies, probably ones still on their way.
+A node now leaves a blob
+alone for 2 s after it has asked a client for the content. **That showed no gain** on a saturated disk: 10.4, 9.5 and 12.1 ms
+for a PUT without it, and 10.4, 9.8 and 11.2 with it. The bytes that it saves were not counted. It stays, since it extends to medium blobs
+what chunked uploads already had.
 
 In a profile at 10.8 ms for a PUT on the disk, SHA-256 took 2.0 ms, the sockets' copy 1.0, the copies in user space 0.7 and the
 CRC32C 0.5. These 4.2 ms are already about half of Ceph's whole cost. The JVM, mostly its compiler, took 1.8, and the interpreter 0.7:
@@ -125,7 +129,7 @@ The hashing thread waited for the loop between two tasks. It now takes its chunk
 a 4 GiB download from memory rose from 897, 1,002 and 1,046 MB/s to 1,326, 1,419 and 1,358. The JDK hashes about 1,450.
 
 An upload was bound by the client's loop, which copied and sent each chunk three times. Each replica's chunks now leave from a socket
-thread. @@STREAM
+thread. In alternating uploads of 2 GiB to memory, that raised 225, 507 and 519 MB/s to 652, 684 and 680.
 
 The first uploads to memory reached only 200 to 390 MB/s, and looked like a regression of the new code. The writers spent their time on
 pages that the guest had never touched; the rates above are with recycled pages. A handler with its own executor in Netty's pipeline was

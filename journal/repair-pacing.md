@@ -38,7 +38,7 @@ Reports are committed twice a second, so waves of 16 MiB or 4 partitions left th
 
 A wave that follows the measured fetch rate was rejected without a run. It would grow under load too, as the floor rises, and its
 2 s window is longer than a small drain. A switch between idle and busy would have a cliff. So the size is 4 s of the node's repair
-budget, divided by 1 + r/2 for r requests a second on a node. From r = 510 it is `wave_size`, so no workload's waves change. A low
+budget, divided by 1 + r/2 for r requests a second on a node. From r = 510 it is `wave_size`, so the waves of `churn.json` do not change. A low
 budget also keeps waves small, and a cancellation prompt.
 
 Ten nodes with 1 MiB blobs, and two drains of 1.2 to 1.4 GB with each version: 261 and 240 MB/s before, and 948 and 1,126 after.
