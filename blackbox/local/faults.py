@@ -117,10 +117,23 @@ def spawn_node(injector):
         len(select_names(injector.list_nodes(), "PENDING") + injector.list_node_names())
         <= injector.recorder.min_node_count
     ):
-        injector.cluster.run_command("spawn")
-        endpoint = injector.cluster.list_nodes()[-1]
-        injector.expect(f"{endpoint.name} becomes ready", endpoint.is_ready)
-        injector.recorder.start_http_client(endpoint)
+        _start_node(injector)
+
+
+def replace_node(injector):
+    """Adds a node and retires a running one to the end, which the random operators mostly prevent by a cancel."""
+    with injector.take_exclusive_control():
+        name = _choose_node(injector)
+        _add_and_retire(injector, _start_node(injector), name)
+
+
+def replace_dead_node(injector):
+    with injector.take_exclusive_control():
+        name = _choose_node(injector)
+        new_name = _start_node(injector)
+        with injector.record_fault("kill_and_retire", [name]):
+            injector.cluster.kill_processes([name])
+            _add_and_retire(injector, new_name, name)
 
 
 def interrupt_drain(injector):
@@ -230,6 +243,24 @@ def _write_filler_blobs(injector):
     return "NO_SPACE" in [client.write_blob(create_blob(FILLER_BLOB_SIZE)) for client in clients]
 
 
+def _start_node(injector):
+    """Returns the name of a new PENDING node."""
+    injector.cluster.run_command("spawn")
+    endpoint = injector.cluster.list_nodes()[-1]
+    injector.expect(f"{endpoint.name} becomes ready", endpoint.is_ready)
+    injector.recorder.start_http_client(endpoint)
+    return endpoint.name
+
+
+def _add_and_retire(injector, added_name, retired_name):
+    operation_ids = [
+        injector.submit_operation("add", [added_name]),
+        injector.submit_operation("retire", [retired_name]),
+    ]
+    for operation_id in operation_ids:
+        injector.wait_for_operation(operation_id)
+
+
 def _sample_saved_blobs(recorder, max_count):
     return random.sample(recorder.pool.saved, min(max_count, len(recorder.pool.saved)))
 
@@ -316,6 +347,8 @@ FAULT_WEIGHTS = {
     restore_node: 2,
     restore_member: 2,
     spawn_node: 2,
+    replace_node: 1,
+    replace_dead_node: 1,
     interrupt_drain: 1,
     remove_last_copies: 1,
     restart_ledger_in_maintenance: 1,
