@@ -16,7 +16,7 @@ The power losses hit one node 10 times, one member 9 times, all nodes 4 times, a
 and members within 1 s). Two more hit nodes that had been retired, and are not counted. A fault on separate machines was taken to
 last until 8 s after the restart or the heal, so availability is not checked in those seconds.
 
-## Final runs
+## Second runs
 
 These used new fault schedules and a review of the checks, again without reading the implementation. No run broke a promise, and
 none was repeated.
@@ -40,7 +40,7 @@ none was repeated.
   recovery from that, and none during a single power loss. It had no wrong answer, lost blob or missing third copy. Its latency limits
   were not met: operations waited up to 5 s.
 
-Both corrections [below](#where-the-check-was-wrong) are justified, and both are a little looser than the manual allows. The final
+Both corrections [below](#where-the-check-was-wrong) are justified, and both are a little looser than the manual allows. These
 records were therefore also checked with stricter rules, by scripts that are not part of `bin/blackbox`:
 
 | Check | Looser in that | Stricter rule | Result |
@@ -50,9 +50,55 @@ records were therefore also checked with stricter rules, by scripts that are not
 
 Both stricter forms are now the committed checks, and the three records from separate machines pass them.
 
-These promises have no black-box check: that a short pause moves no data, the repair budgets, that `safe_to_stop` is withdrawn,
-`declare-loss`, damaged records, and those that the check's page excludes. `two-copies` samples blobs and counts a silent node as a
-holder, so it does not prove that 2 copies were live.
+## Runs near the peak rate
+
+The earlier runs added at most 15,000 operations a second, and the product had since gained a cache, shared reads, `sendfile` and
+larger waves on idle clusters. A fresh comparison of the manual with the checks, again without the source, added: large blobs at
+the documented size limits, reads across a write, concurrent reads in the Java client, damaged files, idle drains, local
+partitions, a pause without migration, the withdrawal of `safe_to_stop`, and replacements. All runs used dd3fe61.
+
+| Seed | Nodes, server cores | Mix | Peak | Offered | Goodput | Faults | Saved blobs: recorders; load |
+|---|---|---|---|---|---|---|---|
+| 7101 | 10, 14 | `load.json` | 1,700,000 (the generator's limit) | 1,275,000 | 1,139,000 | 15 | 22,264; 4,190,910 |
+| 7102 | 8, 5, tmpfs | `churn.json` | 350,000 | 290,000 | 48,000 | 4 | 8,738; 1,476,935 |
+| 7103 | 8, 5 | `load.json` | 1,050,000 | 800,000 | 405,000 | 10 | 19,672; 2,688,998 |
+| 7104 | 8, 5, tmpfs | `load.json` | 1,050,000 | 800,000 | 118,000 | 28 | 18,602; 2,155,280 |
+| 7108 | 8, 8, tmpfs | `load.json` | 1,100,000 | 850,000 after a ramp of 8 s | 810,000 | 11 | 12,674; 1,741,391 |
+| 7105, 7109 | 6, 4 | No added load | | | | 62 | 49,743 |
+| 7201 | Separate machines | `load.json` | 1,000,000 | 800,000 | 520,000 | 10 | 15,153; 1,730,762 |
+| 7202 | The same, clocks an hour apart | `load.json` | 1,000,000 | 800,000 | 431,000 | 9 | 15,963; 1,556,367 |
+| 7203 | Separate machines | `churn.json` | 400,000 | 300,000 | 108,000 | 5 | 12,244; 991,060 |
+| 7204 | The same, no operators | `churn.json` | 400,000 | 300,000 | 221,000 | 2 | 14,968; 2,396,561 |
+| 7205 | Separate machines | `load.json` | 1,000,000 | 750,000 | 485,000 | 10 | 16,797; 1,666,949 |
+
+No generator had a wrong answer, a lost blob or a missing third copy. Run 7202 failed `write-availability` through
+[a mistake of the checker](#where-the-check-was-wrong), and all others passed. Run 7201 used the earlier recorder by mistake. The
+local runs shared their cores with a simulation at the lowest priority, and runs 7102 to 7104 overlapped on separate cores.
+
+Three more runs ended before their final reads, so they say nothing on `durability`, `accepted-in-history` or the generator's
+answers, and are not counted. Their 51 faults broke nothing else. A first attempt at 7101 hit a race in the checker, 7106 reached
+its disk limit, and 7107 was stopped to make time for the replacements.
+
+### Overload that outlasts its cause
+
+This breaks no promise, but it is the main finding. The causes were not examined from the inside.
+
+- Run 7204 had only two faults. One node lost power for 2 s, and 1,000 to 2,500 operations a second still failed 40 s later. All
+  nodes then lost power for 1 s. Goodput was 46% after 20 s and 89% after 85 s. After a minute, `status` showed health `OK` and 225,000
+  replica writes a second, where the mix needs 100,000. The clients counted 47.7 million write retries for 4.7 million PUTs. Run
+  7203 looked alike, and its sampled errors were timeouts and full send queues of 32 MiB.
+- In run 7205, one node was cut off for 8 s, and only one operation failed in the first 7 s. After the heal, goodput fell to 54% within
+  6 s, and stayed between 20 and 56% until the next fault 12 s later.
+- Runs 7102 to 7104 were behind before their first fault, after a cold start at the full rate, and stayed 3 to 9 s behind. Their
+  generators shared 7 cores with the recorder, so these runs show overload, and not the servers' limit. With a ramp and 12
+  cores, run 7108 recovered from each fault within 30 s.
+
+### What remains unchecked
+
+- The promises that the check's page excludes. `two-copies` samples blobs and counts a silent node as a holder, so it does not prove
+  that 2 copies were live.
+- The random operators cancel or resume almost every removal. On separate machines, none of 130 drains and 26 retirements
+  completed. The local scenarios do complete them, but under load only 2 retirements, both in run 7108.
 
 ## Choices
 
@@ -74,6 +120,11 @@ holder, so it does not prove that 2 copies were live.
 - With libeatmydata preloaded, a power loss of all nodes lost none of 4,083 blobs. That could have meant that the power losses
   dropped nothing. With the system calls disabled by seccomp, the same fault lost 1,671 of 2,422, so the preload had been
   ineffective. The likely reason, not verified, is that the store calls libc through Java's foreign function API.
+- Run 7202 reported 14 of 14,421 writes as failed without a fault. After a power loss of all nodes, the new thread for large blobs
+  reused connections that had been idle since before it. Each of the 14 was reset within 10 ms, no recorder had two for one node,
+  and the next request succeeded. That thread now opens a new connection each time. The rule is unchanged, and 7203 to 7205 pass it.
+- It took a killed process for gone once its command line was, which is before its ports close. Under load a restart then failed.
+  It now waits on a pidfd.
 
 ## Smaller observations
 
