@@ -256,24 +256,6 @@ class WriteTest {
     }
 
     @Test
-    void retriesLessOftenTheMoreWritesAreWaiting() {
-        int writeCount = 20_000;
-        cluster.failRequests(Put.class, ErrorCode.NO_QUORUM, 1, 2, 3);
-        cluster.scheduler.schedule(
-                TimeUnit.SECONDS.toNanos(3), () -> cluster.replicas.forEach(replica -> replica.override = _ -> null));
-        List<PutResult> results = new ArrayList<>();
-
-        for (int index = 0; index < writeCount; index++) {
-            cluster.client.put(createContent(index, 16), results::add);
-        }
-        cluster.waitUntilIdle();
-
-        assertThat(results).hasSize(writeCount).hasOnlyElementsOfType(PutResult.Saved.class);
-        // A write that waits alone makes over 20 attempts in that time.
-        assertThat(cluster.countRequests(Put.class)).isLessThanOrEqualTo(7L * 3 * writeCount);
-    }
-
-    @Test
     void reportsADigestMismatchAtOnce() {
         PutResult result = cluster.await(callback -> cluster.client.put(digest, new byte[1], callback));
 

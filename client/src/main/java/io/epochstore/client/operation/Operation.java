@@ -123,7 +123,6 @@ abstract class Operation {
             return;
         }
         long intervalNanos = Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
-        intervalNanos = Math.max(intervalNanos, context.computeMinTickIntervalNanos());
         // Jitter keeps the retries of operations that failed together from arriving together.
         intervalNanos -= context.loop.getRandom().nextLong(intervalNanos / 4);
         context.loop.schedule(Math.min(intervalNanos, remainingNanos), this::runTick);

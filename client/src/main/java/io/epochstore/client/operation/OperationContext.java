@@ -21,10 +21,6 @@ public final class OperationContext {
     private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long BULK_READ_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final int UNPACED_OPERATION_COUNT = 1024;
-    private static final long TICK_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
-    private static final long MAX_PACED_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     final EventLoop loop;
     final Router router;
     final RecentReads recentReads = new RecentReads();
@@ -72,14 +68,6 @@ public final class OperationContext {
                 sharedReadCount,
                 "write_retries",
                 writeRetryCount));
-    }
-
-    /**
-     * Returns the least time between two ticks of one operation, which grows with the number of operations. After an outage,
-     * their ticks and retries would otherwise keep the loop too busy to finish them. See {@code journal/overload.md}.
-     */
-    long computeMinTickIntervalNanos() {
-        return Math.min((operationCount - UNPACED_OPERATION_COUNT) * TICK_SPACING_NANOS, MAX_PACED_TICK_INTERVAL_NANOS);
     }
 
     void addOperationCount(int countChange) {
