@@ -53,6 +53,10 @@ shared, with the data on a tmpfs, and each was made once.
 `-XX:TrimNativeHeapInterval` was rejected: one trim returned only 4 to 9 MiB. The first guess, arenas alone, was wrong for the
 load of small blobs, under which their free memory did not grow.
 
+The heap samples of an hour's run at `dd3fe61` had a period of four, with peaks up to 5 MiB above the troughs. The serial
+collector compacts fully only every fourth time, and the histogram counts its filler objects, 6.3 MB in one sample. The
+sampler now subtracts them, with the same allowance; that run predates the change.
+
 The node's cache of 32 MiB fills slowly under this load, so the soak fills it first on the node whose heap it samples.
 
 ## What still rises

@@ -81,7 +81,14 @@ final class ResourceSampler {
     /** Runs a full collection, which also frees native memory that the process would otherwise have kept. */
     void sampleLiveHeap(String name) {
         String histogram = runProgram(JCMD.toString(), getPid(name), "GC.class_histogram");
-        addSample(name, Gauge.LIVE_HEAP_KIB, extractNumber(histogram, "^Total\\s+\\d+\\s+(\\d+)") >> 10);
+        // The serial collector compacts fully only every fourth time, and otherwise leaves filler in place of garbage.
+        long fillerBytes = histogram
+                .lines()
+                .filter(line -> line.contains("jdk.internal.vm.Filler"))
+                .mapToLong(line -> extractNumber(line, "^\\s*\\d+:\\s+\\d+\\s+(\\d+)"))
+                .sum();
+        long totalBytes = extractNumber(histogram, "^Total\\s+\\d+\\s+(\\d+)");
+        addSample(name, Gauge.LIVE_HEAP_KIB, (totalBytes - fillerBytes) >> 10);
     }
 
     private String getPid(String name) {
