@@ -65,3 +65,35 @@ deoptimization, since the class on that branch was not initialized yet. Receiver
 
 The cache's records are in a ring of arrays that never die. Caching the responses' own arrays would save a copy, but each
 eviction would leave garbage in the old generation, and a full collection takes 40 to 90 ms.
+
+Three more changes were measured only by their share of a profile, in runs that had the other two:
+
+| Change | Share before; after (cores) |
+|---|---|
+| A generated class for each record's codec | Decoding 0.35; 0.29. It also ends the compiling of method handles on the loop at the first drain |
+| Index tables grow by 512 entries a step, not 16 | Appending to the index 0.34; 0.21 |
+| At most 1,024 third copies for a silent node; histograms without exceptions | Not measured |
+
+## Runs at 450,000 ops/s
+
+The whole workload, one run each, with 9 client instances unless stated. "Pinned" gives each node's loop a CPU. "One group" puts all
+servers in one scheduling group, so that a compiler's low priority counts across processes. "Eager" is `-XX:+AOTCompileEagerly`.
+
+| Options | Host | Worst GET; PUT p99 (ms) | Second of the drain: GET; PUT |
+|---|---|---|---|
+| None | 4.8 CPUs withheld; new memory | Fell behind | 28; 72 |
+| One group | 2.1 withheld | 43; 83 | 66; 114 |
+| Eager | 5.9 withheld | 67; 109 | 23; 51 |
+| One group, compilers at `SCHED_IDLE` | 3.0 withheld | 127; 342 | 16; 42 |
+| None | Undisturbed | 10.05; 27.5 | 10; 31 |
+| Pinned, one group, eager | Undisturbed | **6.2; 16.3: passes** | 8; 18 |
+| The same, 12 instances | Slow disk; new memory | Fell behind | 12; 26 |
+| Pinned, one group | Slow disk | 56; 934 | 8; 18 |
+| Pinned, one group, eager | Slow disk | 11; 520 | 8; 18 |
+| One group, eager | Slow disk | Fell behind | 8; 26 |
+| Pinned, eager | Slow disk | 58; 987 | 8; 20 |
+| Pinned, one group, 12 instances | Slow disk | 22; 836 | 10; 21 |
+
+The disk was still fast at the drain, so the last column compares the options. Eager compiling gained nothing, and is experimental, so
+it is off. Pinning took the drain's PUT p99 from 26 to 18 ms, and the benchmark now does it. One group is on too, but its own gain is
+within the noise here: it should matter when a server restarts, and the slow disk hid those seconds.
