@@ -97,3 +97,9 @@ servers in one scheduling group, so that a compiler's low priority counts across
 The disk was still fast at the drain, so the last column compares the options. Eager compiling gained nothing, and is experimental, so
 it is off. Pinning took the drain's PUT p99 from 26 to 18 ms, and the benchmark now does it. One group is on too, but its own gain is
 within the noise here: it should matter when a server restarts, and the slow disk hid those seconds.
+
+## Result
+
+At `dd3fe61`, 315,000 ops/s passed in two of three runs, in alternation with `baseline`, which collapsed in all three. The third run
+was correct, with a PUT p99 of 203 ms and a slower disk. One run at 450,000 ops/s, while the host withheld about 2 CPUs, was correct with
+26 and 65 ms.

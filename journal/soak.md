@@ -68,7 +68,7 @@ The node's cache of 32 MiB fills slowly under this load, so the soak fills it fi
 
 ## The hour at `dd3fe61`
 
-62 rounds and 4,600 epochs, with 1.29 million operations, none wrong or failed. **It failed one gauge**: the node's live heap had medians of
+63 rounds and 4,724 epochs, with 1.32 million operations, none wrong or failed. **It failed one gauge**: the node's live heap had medians of
 45.3, 46.1 and 49.7 MiB, against an allowance of 2. The filler objects above may explain that, but the fully compacted samples also rose by
-2.5 MiB. The nodes' resident memory rose by 3.5 to 6.4 MiB in the last third, with 260,000 blobs stored by the end. The hour has not
+2.5 MiB. The nodes' resident memory rose by 3.5 to 6.4 MiB in the last third, with 266,428 blobs stored by the end. The hour has not
 been repeated with the corrected sampler.
