@@ -98,6 +98,43 @@ class WriteTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsANewBlobAsNewIfSyncSpreadsItsFirstCopyBeforeARetry(boolean isFirstAnswerPending) {
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(2, 3);
+        cluster.storeBlob(content, 2, 3); // As sync would, from the copy that node 1 accepts in epoch 1.
+        if (isFirstAnswerPending) {
+            cluster.getLoop(1).pause();
+        }
+
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, false));
+    }
+
+    @Test
+    void reportsADuplicateAsSavedAfterARetryForAStaleEpoch() {
+        cluster.storeBlob(content, 1, 2, 3);
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(1, 2, 3);
+
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, true));
+    }
+
+    @Test
+    void reportsALargeBlobAsNewIfSyncOvertakesItsContent() {
+        byte[] blob = createContent(1, 100_000);
+        for (ScriptedReplica replica : cluster.replicas) {
+            replica.override = request -> {
+                if (request instanceof BlobRequest.Put) {
+                    cluster.storeBlob(blob, replica.nodeId);
+                }
+                return null;
+            };
+        }
+
+        assertThat(cluster.put(blob)).isEqualTo(new PutResult.Saved(Digest.compute(blob), blob.length, 1, false));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1, 65_536, 65_537, 1 << 20, (1 << 20) + 1, LARGE_BYTES})
     void storesThreeCopiesAndReportsDuplicates(int size) {
         byte[] blob = createContent(size, size);

@@ -159,7 +159,9 @@ public final class ForwardedWrite extends Operation {
         markFinished();
         if (response instanceof Response.Saved(long epoch, boolean wasPresent)) {
             source.close();
-            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent));
+            // The content of a large blob is sent only after the members have reported that they lack it.
+            boolean wasMissing = hasSentContent && source.getSize() > Limits.MAX_INLINE_BYTES;
+            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent && !wasMissing));
         } else {
             context.writeRetryCount++;
             WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, this::reportFallback);

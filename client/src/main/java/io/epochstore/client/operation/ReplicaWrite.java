@@ -83,6 +83,11 @@ final class ReplicaWrite {
         return !mayHaveAddedCopy;
     }
 
+    /** Whether this write may have stored a copy here before its attempt in {@code epoch}, or in that attempt. */
+    boolean mayHaveAddedCopy(long epoch) {
+        return mayHaveAddedCopy || (state == State.BUSY && attemptEpoch < epoch && hasSentContent());
+    }
+
     /** Whether a request is pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
     boolean isInProgress(long epoch) {
         return state == State.BUSY || staleEpoch >= epoch;
@@ -104,6 +109,7 @@ final class ReplicaWrite {
             peer = newestPeer;
         }
         operation.context.writeRetryCount += isRetry ? 1 : 0;
+        operation.hasRetried |= isRetry;
         isRetry = true;
         state = State.BUSY;
         attemptEpoch = epoch;
@@ -170,6 +176,7 @@ final class ReplicaWrite {
         if (failure.code() == ErrorCode.CONTENT_NEEDED && !needsContent) {
             state = State.IDLE;
             needsContent = true;
+            mayHaveAddedCopy = true;
             isRetry = false;
             uploadId = 0;
             operation.advance();
@@ -184,9 +191,13 @@ final class ReplicaWrite {
             staleEpoch = attemptEpoch;
         } else {
             // After a timeout, or a failed majority check, the retry finds the copy that this attempt has stored.
-            mayHaveAddedCopy |= needsContent || uploadId != 0;
+            mayHaveAddedCopy |= hasSentContent();
         }
         operation.handleFailure(failure);
+    }
+
+    private boolean hasSentContent() {
+        return needsContent || uploadId != 0;
     }
 
     /** Stages the chunks from the first unacknowledged one. */

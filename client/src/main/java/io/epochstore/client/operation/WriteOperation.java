@@ -37,6 +37,7 @@ public final class WriteOperation extends Operation {
 
     final Digest digest;
     final BlobSource source;
+    boolean hasRetried;
 
     private final long fixedEpoch;
     private final Consumer<PutResult> callback;
@@ -128,9 +129,14 @@ public final class WriteOperation extends Operation {
         isSaved |= isNewlySaved;
         advance();
         if (isNewlySaved) {
-            callback.accept(
-                    new PutResult.Saved(digest, source.getSize(), epoch, presentCount >= ReplicaSet.WRITE_QUORUM));
+            boolean wasAlreadySaved = presentCount >= ReplicaSet.WRITE_QUORUM && !mayHaveFoundOwnCopies(epoch);
+            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasAlreadySaved));
         }
+    }
+
+    /** Before a retry, sync can spread a copy that this write has stored on one member to the two others. */
+    private boolean mayHaveFoundOwnCopies(long epoch) {
+        return hasRetried && replicas.stream().anyMatch(replica -> replica.mayHaveAddedCopy(epoch));
     }
 
     void handleFailure(Failure failure) {
