@@ -9,11 +9,8 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpHandler;
-import io.epochstore.http.Json;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/find-missing}. A full batch has 7 MB of JSON, so it is parsed and formatted off the loop. */
@@ -35,37 +32,11 @@ record FindMissingHandler(EventLoop loop, ProtocolClient client) implements Http
 
     @Override
     public void handleExchange(HttpExchange exchange) {
-        Runnable release = exchange.retainResources();
-        runStep(exchange, release, () -> {
+        var steps = new OffLoopExchange(loop, exchange);
+        steps.runStep(() -> {
             List<Digest> digests = parseDigests(exchange);
-            return () -> client.findMissing(digests, result -> respond(exchange, release, result));
+            return () -> client.findMissing(digests, result -> steps.runLastStep(() -> sendResult(exchange, result)));
         });
-    }
-
-    private void respond(HttpExchange exchange, Runnable release, ExistenceResult result) {
-        runStep(exchange, release, () -> {
-            byte[] body = formatResult(result);
-            return () -> {
-                release.run();
-                exchange.sendBytes(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, body);
-            };
-        });
-    }
-
-    /** Runs {@code step} on a worker thread, and then what it returns on the loop. An exception ends the exchange. */
-    private void runStep(HttpExchange exchange, Runnable release, Supplier<Runnable> step) {
-        loop.<Runnable>offload(
-                () -> {
-                    try {
-                        return step.get();
-                    } catch (RuntimeException e) {
-                        return () -> {
-                            release.run();
-                            exchange.sendFailure(e);
-                        };
-                    }
-                },
-                Runnable::run);
     }
 
     private static List<Digest> parseDigests(HttpExchange exchange) {
@@ -77,13 +48,14 @@ record FindMissingHandler(EventLoop loop, ProtocolClient client) implements Http
         return digests.stream().map(DigestText::digest).toList();
     }
 
-    private static byte[] formatResult(ExistenceResult result) {
-        return switch (result) {
+    private static void sendResult(HttpExchange exchange, ExistenceResult result) {
+        switch (result) {
             case ExistenceResult.Checked checked ->
-                Json.MAPPER.writeValueAsBytes(
+                exchange.sendJson(
+                        HttpResponseStatus.OK,
                         new FindMissingResponse(formatDigests(checked.missing()), formatDigests(checked.undecided())));
             case Failed failure -> throw ApiErrors.convertFailure(failure);
-        };
+        }
     }
 
     private static List<String> formatDigests(List<Digest> digests) {

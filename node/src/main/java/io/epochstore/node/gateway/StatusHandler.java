@@ -50,12 +50,8 @@ final class StatusHandler {
     }
 
     void handleMetrics(HttpExchange exchange, EventLoop loop) {
-        monitor.takeSnapshot(snapshot -> loop.execute(() -> loop.offload(
-                () -> {
-                    exchange.runGuarded(() -> sendMetrics(exchange, snapshot));
-                    return exchange;
-                },
-                _ -> {})));
+        var steps = new OffLoopExchange(loop, exchange);
+        monitor.takeSnapshot(snapshot -> loop.execute(() -> steps.runLastStep(() -> sendMetrics(exchange, snapshot))));
     }
 
     private synchronized void sendMetrics(HttpExchange exchange, NodeMonitor.Snapshot snapshot) {
