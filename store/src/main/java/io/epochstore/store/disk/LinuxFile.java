@@ -121,7 +121,7 @@ final class LinuxFile implements DiskFile {
 
     @Override
     public void read(long position, byte[]... parts) throws IOException {
-        PartCursor cursor = new PartCursor(parts);
+        var cursor = new PartCursor.Scatter(parts);
         long next = position;
         while (cursor.getRemainingBytes() > READ_PIECE_BYTES && tryCopyCached(cursor, next, READ_PIECE_BYTES)) {
             next += READ_PIECE_BYTES;
@@ -133,7 +133,7 @@ final class LinuxFile implements DiskFile {
             if (readCount == 0) {
                 throw new EOFException("%s ends before position=%d".formatted(path, next));
             }
-            cursor.copyFromBuffer(buffer, readCount);
+            cursor.copyNext(buffer, readCount);
             next += readCount;
         }
     }
@@ -187,18 +187,18 @@ final class LinuxFile implements DiskFile {
 
     @Override
     public boolean tryReadCached(long position, byte[]... parts) {
-        PartCursor cursor = new PartCursor(parts);
+        var cursor = new PartCursor.Scatter(parts);
         return cursor.getRemainingBytes() <= MAX_BUFFER_BYTES
                 && tryCopyCached(cursor, position, (int) cursor.getRemainingBytes());
     }
 
-    private boolean tryCopyCached(PartCursor cursor, long position, int length) {
+    private boolean tryCopyCached(PartCursor.Scatter cursor, long position, int length) {
         Scratch scratch = SCRATCH.get();
         MemorySegment buffer = scratch.getBuffer(length);
         if (!tryReadCachedPiece(scratch, buffer, position, length)) {
             return false;
         }
-        cursor.copyFromBuffer(buffer, length);
+        cursor.copyNext(buffer, length);
         return true;
     }
 
@@ -214,7 +214,7 @@ final class LinuxFile implements DiskFile {
 
     @Override
     public void write(long position, List<Payload> parts) throws IOException {
-        PayloadCursor cursor = new PayloadCursor(parts);
+        var cursor = new PartCursor.Gather(parts);
         long next = position;
         if (isMostlyLargeParts(parts, cursor.getRemainingBytes()) && openDirectDescriptor()) {
             // A partial block at either end goes through the page cache, which merges it with the adjacent record.
@@ -246,12 +246,12 @@ final class LinuxFile implements DiskFile {
     }
 
     /** Writes whole blocks, and returns the position after them. */
-    private long writeDirect(PayloadCursor cursor, long position, long byteCount) throws IOException {
+    private long writeDirect(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
         MemorySegment buffer = Objects.requireNonNullElseGet(
                 IDLE_DIRECT_BUFFERS.pollFirst(), () -> Arena.ofAuto().allocate(DIRECT_UNIT_BYTES, BLOCK_BYTES));
         for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
             int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
-            cursor.copyToBuffer(buffer, length);
+            cursor.copyNext(buffer, length);
             int result = LibC.PWRITE.call(directDescriptor, buffer.address(), length, next, 0);
             // EINVAL means that the device needs another alignment. The page cache takes that, and a short write's
             // rest.
@@ -269,13 +269,13 @@ final class LinuxFile implements DiskFile {
     }
 
     /** Writes through the page cache, and returns the position after the bytes. */
-    private long writeBuffered(PayloadCursor cursor, long position, long byteCount) throws IOException {
+    private long writeBuffered(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
         boolean isLarge = byteCount > WRITE_UNIT_BYTES;
         for (long next = position; next < position + byteCount; ) {
             int unitRemainder = WRITE_UNIT_BYTES - (isLarge ? (int) (next % WRITE_UNIT_BYTES) : 0);
             int length = (int) Math.min(unitRemainder, position + byteCount - next);
             MemorySegment buffer = SCRATCH.get().getBuffer(length);
-            cursor.copyToBuffer(buffer, length);
+            cursor.copyNext(buffer, length);
             writeFully(buffer.address(), length, next);
             next += length;
             if (isLarge && length == unitRemainder) {

@@ -56,7 +56,8 @@ final class PortableFile implements DiskFile {
 
     @Override
     public void write(long position, byte[]... parts) throws IOException {
-        ByteBuffer joined = ByteBuffer.allocate((int) new PartCursor(parts).getRemainingBytes());
+        ByteBuffer joined = ByteBuffer.allocate(
+                Arrays.stream(parts).mapToInt(part -> part.length).sum());
         Arrays.stream(parts).forEach(joined::put);
         try {
             for (joined.flip(); joined.hasRemaining(); ) {
