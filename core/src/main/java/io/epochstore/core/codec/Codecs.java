@@ -95,6 +95,9 @@ public final class Codecs {
     }
 
     static Codec<?> deriveComponent(RecordComponent component) {
+        if (component.isAnnotationPresent(Derived.class)) {
+            return new FunctionCodec<@Nullable Object>((_, _) -> {}, _ -> null);
+        }
         Codec<Object> codec = deriveUntyped(component.getGenericType());
         if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
             return codec;

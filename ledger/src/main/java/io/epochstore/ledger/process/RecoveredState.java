@@ -67,7 +67,8 @@ final class RecoveredState {
                 source.retiredStoreIds(),
                 nodeRecords.keySet().stream().reduce(source.lastNodeId(), Math::max) + NODE_ID_MARGIN,
                 source.lastOperationId() + EPOCH_MARGIN,
-                source.movedBytes());
+                source.movedBytes(),
+                null);
     }
 
     /** The gate is the newest set that a replacement superseded. A settled set needs none: its successors have synced. */

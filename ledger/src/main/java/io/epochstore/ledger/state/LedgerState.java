@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.Derived;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
@@ -9,9 +10,11 @@ import io.epochstore.core.settings.Settings;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable replicated state. Its size depends on the cluster's size, not on its age.
@@ -22,7 +25,7 @@ import java.util.stream.Stream;
  * @param recentHistory the entries of the latest epochs, oldest first
  * @param retiredStoreIds the data directories of the most recently retired nodes
  * @param movedBytes the backfill and repair since the cluster was created, as last recorded
- * @param partitionIndex derived from {@code map} and {@code partitionRecords}, and not stored
+ * @param partitionIndex null to have it derived from {@code map} and {@code partitionRecords}
  */
 public record LedgerState(
         ClusterMap map,
@@ -34,33 +37,15 @@ public record LedgerState(
         int lastNodeId,
         long lastOperationId,
         long movedBytes,
-        PartitionIndex partitionIndex) {
+        @Derived @Nullable PartitionIndex partitionIndex) {
 
     /** The state before the first command. */
     public static final LedgerState EMPTY = createEmpty(new UUID(0, 0), 1);
 
-    /** Creates a state, and indexes all of its partitions. */
-    public LedgerState(
-            ClusterMap map,
-            NavigableMap<Integer, NodeRecord> nodeRecords,
-            List<PartitionRecord> partitionRecords,
-            NavigableMap<Long, Operation> operations,
-            List<HistoryEntry> recentHistory,
-            List<UUID> retiredStoreIds,
-            int lastNodeId,
-            long lastOperationId,
-            long movedBytes) {
-        this(
-                map,
-                nodeRecords,
-                partitionRecords,
-                operations,
-                recentHistory,
-                retiredStoreIds,
-                lastNodeId,
-                lastOperationId,
-                movedBytes,
-                PartitionIndex.createIndex(map, partitionRecords));
+    public LedgerState {
+        if (partitionIndex == null) {
+            partitionIndex = PartitionIndex.createIndex(map, partitionRecords);
+        }
     }
 
     static LedgerState createEmpty(UUID clusterId, int partitionBits) {
@@ -73,7 +58,13 @@ public record LedgerState(
                 List.of(),
                 0,
                 0,
-                0);
+                0,
+                null);
+    }
+
+    @Override
+    public PartitionIndex partitionIndex() {
+        return Objects.requireNonNull(partitionIndex);
     }
 
     /** Returns 0 until the ledger is initialized. */
@@ -104,7 +95,7 @@ public record LedgerState(
 
     /** Returns the assignments that have previous sets. */
     public Stream<Assignment> streamUnsettled() {
-        return partitionIndex
+        return partitionIndex()
                 .streamIrregular()
                 .mapToObj(map::getAssignment)
                 .filter(assignment -> !assignment.isSettled());
