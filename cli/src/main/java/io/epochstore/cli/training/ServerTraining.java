@@ -40,7 +40,7 @@ public final class ServerTraining {
                     STEP_TIMEOUT,
                     () -> admin.listNodes().size() == NODE_NAMES.size());
             admin.runOperation(OperationType.ADD, NODE_NAMES.subList(0, INITIAL_NODE_COUNT), STEP_TIMEOUT);
-            try (var _ = new TrainingLoad(seeds, cluster.getHttpUrl("node-1"));
+            try (var _ = new GatewayLoad(cluster.getHttpUrl("node-1"));
                     var _ = new SustainedLoad(seeds, admin)) {
                 runEvents(cluster, admin);
             }

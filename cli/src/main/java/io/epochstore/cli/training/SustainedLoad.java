@@ -31,7 +31,7 @@ final class SustainedLoad implements AutoCloseable {
              "sizes": [{"weight": 0.98, "min_bytes": 0, "max_bytes": 8192},
                        {"weight": 0.0195, "min_bytes": 8192, "max_bytes": 65536},
                        {"weight": 0.0005, "min_bytes": 65536, "max_bytes": 3000000}],
-             "phases": [{"duration_s": 600, "ops_per_s": 2500, "mix": {"put": 0.15, "get": 0.84, "find_missing": 0.01},
+             "phases": [{"duration_s": 600, "ops_per_s": 3300, "mix": {"put": 0.15, "get": 0.84, "find_missing": 0.01},
                          "find_missing_batch": 20, "duplicate_put_fraction": 0.2, "absent_fraction": 0.05,
                          "read_after_write_fraction": 0.05, "recent_fraction": 0.25, "hot_blobs": 2,
                          "hot_fraction": 0.05, "zipf_exponent": 0.8}]}""";
