@@ -43,6 +43,7 @@
         <targetPath>io/epochstore/launcher</targetPath>
         <includes>
           <include>server-jvm.options</include>
+          <include>server.env</include>
         </includes>
       </resource>
     </resources>

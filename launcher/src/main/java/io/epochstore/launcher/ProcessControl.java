@@ -60,8 +60,10 @@ final class ProcessControl {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-        // As bin/epochstore does for a server.
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+        for (String line : readConfigLines("server.env")) {
+            String[] nameAndValue = line.split("=", 2);
+            builder.environment().putIfAbsent(nameAndValue[0], nameAndValue[1]);
+        }
         try {
             Files.createDirectories(directory.resolve("logs"));
             return builder.start();
@@ -196,17 +198,20 @@ final class ProcessControl {
         return "-Depochstore.process=" + directory.resolve(entry.processName());
     }
 
-    private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
-        List<String> jvmOptions = new ArrayList<>();
-        try (InputStream stream =
-                Objects.requireNonNull(ProcessControl.class.getResourceAsStream("server-jvm.options"))) {
-            new String(stream.readAllBytes(), StandardCharsets.UTF_8)
+    /** Returns the lines of a file in {@code conf/}, without comments and blank lines. */
+    private static List<String> readConfigLines(String fileName) {
+        try (InputStream stream = Objects.requireNonNull(ProcessControl.class.getResourceAsStream(fileName))) {
+            return new String(stream.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .forEach(jvmOptions::add);
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
+        List<String> jvmOptions = new ArrayList<>(readConfigLines("server-jvm.options"));
         String cacheFile = System.getProperty("epochstore.server.cache", "");
         if (!cacheFile.isEmpty()) {
             jvmOptions.add("-XX:AOTCache=" + cacheFile);
