@@ -54,7 +54,10 @@ public final class BlobFetcher {
         this.context = context;
         this.scheduler = new TransferScheduler(context.loop(), throttle, this::countLiveCopies);
         this.isReceiving = isReceiving;
-        context.view().addListener(map -> scheduler.refreshPriorities());
+        context.view().addListener(map -> {
+            scheduler.refreshPriorities();
+            sourceFailureNanos.keySet().removeIf(sourceId -> map.findNode(sourceId) == null);
+        });
     }
 
     /** Returns the bytes fetched for backfill and repair. */
