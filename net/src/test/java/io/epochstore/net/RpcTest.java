@@ -271,6 +271,28 @@ class RpcTest {
     }
 
     @Test
+    void releasesTheUnsentFileRangesOfAClientThatDisconnects(@TempDir Path directory) throws IOException {
+        int requestCount = 32;
+        try (FileChannel channel = FileChannel.open(directory.resolve("file"), CREATE, READ, WRITE)) {
+            channel.write(ByteBuffer.allocate(Limits.CHUNK_BYTES));
+            ByteBuf references = Unpooled.buffer();
+            FileRange range = new FileRange(channel, references, 0, Limits.CHUNK_BYTES, 0);
+            Endpoint server = fixture.startServer(holdingHandler);
+            for (int index = 0; index < requestCount; index++) {
+                var _ = fixture.sendRequest(fixture.transport, server, new Ping(), TIMEOUT);
+            }
+            waitUntil(() -> heldResponders.size() == requestCount);
+
+            // The wrong checksum makes the client disconnect at the first response.
+            references.retain(requestCount);
+            fixture.serverLoop.execute(() -> heldResponders.forEach(
+                    responder -> responder.accept(new Content(1, Limits.CHUNK_BYTES, new Payload(range)))));
+
+            waitUntil(() -> references.refCnt() == 1);
+        }
+    }
+
+    @Test
     void stopsReadingAConnectionWhoseRequestsPileUp() {
         Endpoint server = fixture.startServer((request, responder) ->
                 (request instanceof Read ? holdingHandler : ECHO_HANDLER).handleRequest(request, responder));

@@ -12,9 +12,17 @@ import java.util.UUID;
  * @param cacheBytes the heap that the cache of hot blobs may take
  */
 public record NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes) {
-    public static final long MAX_CACHE_BYTES = 32 << 20;
+    private static final long MAX_CACHE_BYTES = 32 << 20;
+
+    /** The caches of all nodes of a JVM take at most this part of its heap. */
+    private static final int CACHE_HEAP_DIVISOR = 6;
 
     public NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds) {
         this(clusterId, profile, ledgerSeeds, MAX_CACHE_BYTES);
+    }
+
+    /** Returns the cache size of each of the {@code jvmNodeCount} nodes that share a heap. */
+    public static long computeCacheBytes(long heapBytes, int jvmNodeCount) {
+        return Math.min(MAX_CACHE_BYTES, heapBytes / CACHE_HEAP_DIVISOR / jvmNodeCount);
     }
 }

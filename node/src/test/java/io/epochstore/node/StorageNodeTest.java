@@ -8,9 +8,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
-import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Forward;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
@@ -23,60 +21,23 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
-import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.message.SyncRequest;
-import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
-import io.epochstore.store.BlobStore;
 import io.epochstore.store.CopyState;
-import io.epochstore.store.SegmentStore;
-import io.epochstore.store.StoreExecutors;
-import io.epochstore.store.StoreOptions;
-import io.epochstore.testkit.Scheduler;
-import io.epochstore.testkit.SimulatedLoop;
-import io.epochstore.testkit.SimulatedNetwork;
-import io.epochstore.testkit.SimulatedTransport;
-import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Four real nodes under a scripted ledger. Nodes 0, 1 and 2 start as the replicas of every blob. */
-class StorageNodeTest {
-    private static final byte[] CONTENT = "frame-0001".getBytes(UTF_8);
-    private static final Digest DIGEST = Digest.compute(CONTENT);
-    private static final Duration TIMEOUT = Duration.ofSeconds(20);
-
-    private final Scheduler scheduler = new Scheduler(1);
-    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
-    private final ScriptedLedger ledger = new ScriptedLedger(scheduler, network);
-    private final Transport client = network.attach(new Endpoint("client", "client", 0), scheduler.createLoop());
-    private final List<BlobStore> stores = new ArrayList<>();
-    private final List<StorageNode> nodes = new ArrayList<>();
-    private long firstEpoch;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        for (int nodeId = 0; nodeId < 4; nodeId++) {
-            startNode(nodeId);
-        }
-        waitUntil(() -> nodes.stream().allMatch(node -> node.getReportedEpoch() > 0));
-        firstEpoch = ledger.getEpoch() + 1;
-        publish(new Assignment(
-                ReplicaSet.createCurrent(0, 1, 2, firstEpoch), List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
-    }
-
+/** A node's answers to clients and peers, and the copies that it fetches and releases. */
+class StorageNodeTest extends NodeTestBase {
     @Test
     void refusesWritesWithStaleEpochWrongDigestOrOutsideTheSet() {
         assertFailure(call(0, new Put(firstEpoch - 1, DIGEST, CONTENT)), ErrorCode.STALE_EPOCH);
@@ -304,76 +265,5 @@ class StorageNodeTest {
         network.reconnect(getEndpoint(2));
         waitUntil(() -> !holds(0, DIGEST));
         assertThat(List.of(1, 2, 3)).allMatch(nodeId -> holds(nodeId, DIGEST));
-    }
-
-    private void startNode(int nodeId) throws IOException {
-        Endpoint endpoint = getEndpoint(nodeId);
-        SimulatedLoop loop = scheduler.createLoop();
-        SimulatedTransport transport = network.attach(endpoint, loop);
-        BlobStore store = SegmentStore.open(
-                new SimulatedDisk(scheduler.splitRandom()),
-                loop,
-                StoreExecutors.of(loop),
-                StoreOptions.createTiny(ScriptedLedger.CLUSTER_ID, endpoint.name()));
-        var profile = new NodeProfile(endpoint, "http://node", "rack-" + nodeId, endpoint.name(), 1 << 30);
-        var node = new StorageNode(
-                new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
-                loop,
-                transport,
-                store,
-                Suspicion.NONE);
-        transport.setRequestHandler(node);
-        loop.execute(node::start);
-        stores.add(store);
-        nodes.add(node);
-    }
-
-    private long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
-        long epoch = ledger.getEpoch() + 1;
-        publish(new Assignment(
-                ReplicaSet.createCurrent(3, 1, 2, epoch),
-                List.of(new ReplicaSet(0, 1, 2, firstEpoch, epoch, false)),
-                listSynced(0, 1, 2),
-                deferredNodeIds,
-                firstEpoch));
-        return epoch;
-    }
-
-    private void publish(Assignment assignment) {
-        ledger.publishAssignment(assignment);
-        scheduler.runFor(Duration.ofSeconds(1));
-    }
-
-    private List<SyncedEpoch> listSynced(int... nodeIds) {
-        return Arrays.stream(nodeIds)
-                .mapToObj(nodeId -> new SyncedEpoch(nodeId, firstEpoch))
-                .toList();
-    }
-
-    private boolean holds(int nodeId, Digest digest) {
-        return stores.get(nodeId).getCopyState(digest) == CopyState.DURABLE;
-    }
-
-    private Response call(int nodeId, Request request) {
-        List<Response> responses = new ArrayList<>();
-        client.sendRequest(getEndpoint(nodeId), Lane.INTERACTIVE, request, TIMEOUT.toNanos(), responses::add);
-        waitUntil(() -> !responses.isEmpty());
-        return responses.getFirst();
-    }
-
-    private void waitUntil(BooleanSupplier condition) {
-        assertThat(scheduler.runUntil(condition, TIMEOUT))
-                .as("condition met within %s", TIMEOUT)
-                .isTrue();
-    }
-
-    private static Endpoint getEndpoint(int nodeId) {
-        return new Endpoint("node-" + nodeId, "node", nodeId);
-    }
-
-    private static void assertFailure(Response response, ErrorCode expectedCode) {
-        assertThat(response)
-                .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
     }
 }

@@ -35,9 +35,6 @@ public final class NodeProcess implements AutoCloseable {
     private static final String STORE_DIRECTORY = "store";
     private static final String SPOOL_DIRECTORY = "spool";
 
-    /** The caches of all nodes of a JVM take at most this part of its heap. */
-    private static final int CACHE_HEAP_DIVISOR = 6;
-
     private final NodeProcessConfig config;
     private final long cacheBytes;
     private final NettyEventLoop loop;
@@ -50,8 +47,7 @@ public final class NodeProcess implements AutoCloseable {
     private @Nullable NodeProfile profile;
 
     private NodeProcess(NodeProcessConfig config, int jvmNodeCount) {
-        cacheBytes = Math.min(
-                NodeConfig.MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHE_HEAP_DIVISOR / jvmNodeCount);
+        cacheBytes = NodeConfig.computeCacheBytes(Runtime.getRuntime().maxMemory(), jvmNodeCount);
         this.config = config;
         loop = new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException);
         resources.push(loop);

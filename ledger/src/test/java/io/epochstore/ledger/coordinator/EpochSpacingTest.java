@@ -1,0 +1,58 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.state.Command;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The leader's own decisions leave time to deliver each epoch: 0.5 ms for each node. */
+class EpochSpacingTest {
+    private static final int NODE_COUNT = 600;
+    private static final long SPACING_MILLIS = NODE_COUNT / 2;
+
+    private final CoordinatorFixture fixture = new CoordinatorFixture(NODE_COUNT, 10);
+
+    @Test
+    void spacesHealthChanges() {
+        for (int number = 1; number <= 10; number++) {
+            fixture.nodes.get("node-" + number).isDiskHealthy = false;
+            fixture.runSeconds(0.15);
+        }
+        fixture.runSeconds(12);
+
+        assertSpacing(Command.ChangeHealth.class, Command.ChangeHealth::timeMillis);
+    }
+
+    @Test
+    void spacesMoves() {
+        fixture.appendedCommands.clear();
+        for (int partition = 0; partition < 8; partition++) {
+            int nodeId =
+                    fixture.getState().map().getAssignment(partition).current().nodeId0();
+            fixture.submitOperation(
+                    OperationType.DRAIN,
+                    false,
+                    fixture.getState().map().getNode(nodeId).name());
+            fixture.runSeconds(0.1);
+        }
+        fixture.runSeconds(2);
+
+        assertSpacing(Command.ApplyMoves.class, Command.ApplyMoves::timeMillis);
+    }
+
+    private <T extends Command> void assertSpacing(Class<T> type, ToLongFunction<T> getTimeMillis) {
+        long[] timesMillis = fixture.appendedCommands.stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .mapToLong(getTimeMillis)
+                .toArray();
+        List<Long> intervalsMillis = IntStream.range(1, timesMillis.length)
+                .mapToObj(index -> timesMillis[index] - timesMillis[index - 1])
+                .toList();
+        assertThat(intervalsMillis).hasSizeGreaterThan(1).allMatch(millis -> millis >= SPACING_MILLIS);
+    }
+}
