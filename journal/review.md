@@ -71,7 +71,7 @@ line, and ran the manual's commands.
 - **The failure detector and the planner** agree with their pages. No verdict can starve another, since each one that is
   submitted changes the state.
 - **The reference-counted buffers of large blobs** gave no report under Netty's paranoid leak detection, through direct and
-  forwarded uploads, killed clients, a drain and aborted downloads. That was before downloads used `sendfile`.
+  forwarded uploads, killed clients, a drain and aborted downloads. `BufferLeakTest` repeats that with `sendfile`.
 - **Rules P1 to P10** are in the classes that [the protocol](../docs/protocol.md#rules) lists.
 - **The deployment and the runbooks** ran with TLS in a private network and mount namespace, without systemd, with
   `cluster restart` in the place of `ssh`. So did the replacement of the CA and the gossip key.
@@ -93,7 +93,7 @@ line, and ran the manual's commands.
 - A ledger member without a free file descriptor exits when it next opens a file, and depends on its supervisor. This is
   from reading, and was not tried.
 - A peer's statements, such as its epoch or its sync reports, are believed. Only their ranges are checked.
-- A new blob can still be reported as saved before, if two replicas get it by sync from the third before the write reaches them.
+- A new blob can still be reported as saved before: see [already-saved.md](already-saved.md).
 - Git LFS gives up on a connection that is silent for 30 s, which the replication of a very large upload can be. The write
   continues, so a retry finds it saved.
 
@@ -103,5 +103,7 @@ The 40 largest duplicates are constructors, option declarations and test setup, 
 had no caller and were removed.
 
 The second reading merged the two `OperationType`s and the options of `server` and `ledger`, and took the node table out of
-`NodeCommand`. The fault tests' set-up stays repeated: it is two fields and one call with different options, and a base
-class would share static state. Five methods of the product have callers only in tests.
+`NodeCommand`. A third pass merged the fault tests' set-up (a base class whose tests share one instance), the two
+cursors of the store, the gateway's two ways to leave the loop, and the three lists of `LedgerState`'s fields. The training's closed
+loop of small blobs went; the open loop's rate rose from 2,500 to 3,300 a CPU in its stead, and the effect on latency was not measured.
+`ReplicaSet.createCurrent`, `LedgerProcess.listAdminRoutes`, `SegmentStore.getIndexBytes` and two of `StoreOptions`' copy methods have callers only in tests.

@@ -202,12 +202,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Stops the process if it runs, and starts it with the same data directory and ports. Returns once it listens,
-     * which needs no other process; {@link #waitUntilReady} waits for its registration.
+     * Stops the processes that run, and starts them with the same data directories and ports. An unknown name stops none.
+     * Returns once they listen, which needs no other process; {@link #waitUntilReady} waits for their registration.
      */
-    public void restartProcess(String name) {
-        stopProcess(name);
-        startProcesses(List.of(name));
+    public void restartProcesses(String... names) {
+        List<String> nameList = List.of(names);
+        nameList.forEach(getManifest()::getProcess);
+        nameList.forEach(this::stopProcess);
+        startProcesses(nameList);
     }
 
     /** Starts those of the named processes that are not running, and returns once they all listen. */

@@ -3,7 +3,6 @@ package io.epochstore.acceptance.fault;
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.core.map.OperationType;
@@ -12,29 +11,18 @@ import io.epochstore.launcher.admin.HistoryEntry;
 import io.epochstore.launcher.admin.Operation;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A saved blob survives SIGKILL of any one node, also during a drain, and of the whole cluster. */
-class CrashTest {
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
+class CrashTest extends SharedClusterTestBase {
 
     /** No node becomes DOWN, so a substitute cannot hide a missing copy. */
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE,
+                fixture,
                 LoadedCluster.createOptions().setNodeCount(5).setRackCount(5).putSetting("down_timeout", "10m"));
-    }
-
-    @AfterEach
-    void verifyRecovery() {
-        cluster.verifyRecovery();
     }
 
     @Test
@@ -91,7 +79,7 @@ class CrashTest {
         cluster.load().waitForWrites(100);
     }
 
-    private static void crashAndRestart(String nodeName) {
+    private void crashAndRestart(String nodeName) {
         cluster.processes().killProcess(nodeName);
         cluster.load().assertAllReadable();
         cluster.load().waitForWrites(50);

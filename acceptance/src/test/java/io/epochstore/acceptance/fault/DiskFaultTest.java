@@ -4,7 +4,6 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.LoadedCluster;
@@ -22,22 +21,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** One cluster under load takes each fault of a storage node's disk in turn. */
-class DiskFaultTest {
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
+class DiskFaultTest extends SharedClusterTestBase {
 
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE,
+                fixture,
                 LoadedCluster.createOptions()
                         .setNodeCapacityBytes(LoopDisk.NODE_CAPACITY_BYTES)
                         .putSetting("down_timeout", "4s")
@@ -45,7 +38,7 @@ class DiskFaultTest {
         cluster.load().saveBlobs(4, 3 * Limits.CHUNK_BYTES);
     }
 
-    @AfterEach
+    @Override
     void verifyRecovery() {
         cluster.verifyRecovery();
         CopyAudit.assertIntactCopies(cluster.observer(), cluster.load().listSavedBlobs());
@@ -62,7 +55,7 @@ class DiskFaultTest {
     /** The node registers with the old disk while a peer that has the newer blobs is paused. */
     @Test
     void catchesUpFromAnOlderCopyOfTheDisk() throws IOException {
-        var directory = new DataDirectory(FIXTURE, "node-2");
+        var directory = new DataDirectory(fixture, "node-2");
         cluster.processes().stopProcess("node-2");
         directory.saveCopy();
         cluster.startProcess("node-2");
@@ -88,7 +81,7 @@ class DiskFaultTest {
         SavedBlob firstLostBlob = saveBlobOn("node-3", 2000);
         cluster.load().waitForWrites(100);
         cluster.processes().killProcess("node-3");
-        var directory = new DataDirectory(FIXTURE, "node-3");
+        var directory = new DataDirectory(fixture, "node-3");
         directory.tearSegment(firstLostBlob);
         assertThat(directory.hasIntactBytes(firstLostBlob)).isFalse();
         cluster.startProcess("node-3");
@@ -100,9 +93,9 @@ class DiskFaultTest {
             SavedBlob blob = saveBlobOn("node-1", size);
             List<String> damagedNames = listReplicaNames(blob.digest()).subList(0, 2);
             for (String name : damagedNames) {
-                new DataDirectory(FIXTURE, name).flipBit(blob);
+                new DataDirectory(fixture, name).flipBit(blob);
             }
-            assertThat(FIXTURE.getClient().get(blob.digest())).isEqualTo(blob.generateBytes());
+            assertThat(fixture.getClient().get(blob.digest())).isEqualTo(blob.generateBytes());
             for (String name : damagedNames) {
                 // The client may have asked the intact replica first.
                 Response response =
@@ -124,7 +117,7 @@ class DiskFaultTest {
         List<SavedBlob> blobs = List.of(saveBlobOn("node-2", 2000), saveBlobOn("node-2", 2 * Limits.CHUNK_BYTES));
         cluster.load().forgetBlobs(blobs);
         cluster.load().start();
-        var directory = new DataDirectory(FIXTURE, "node-2");
+        var directory = new DataDirectory(fixture, "node-2");
         for (SavedBlob blob : blobs) {
             directory.flipBit(blob);
         }
@@ -158,10 +151,10 @@ class DiskFaultTest {
         LoopDisk disk = moveNodeToDisk("node-3");
         try (var _ = disk.stallWrites()) {
             waitForDiskFault("node-3");
-            assertThat(FIXTURE.sendRequest(FIXTURE.createRequest("node-3", "/healthz"))
+            assertThat(fixture.sendRequest(fixture.createRequest("node-3", "/healthz"))
                             .statusCode())
                     .isEqualTo(200);
-            assertThat(FIXTURE.sendRequest(FIXTURE.createRequest("node-3", "/readyz"))
+            assertThat(fixture.sendRequest(fixture.createRequest("node-3", "/readyz"))
                             .statusCode())
                     .isEqualTo(503);
             assertServesOldBlob("node-3");
@@ -170,20 +163,20 @@ class DiskFaultTest {
         cluster.waitForHealth("node-3", NodeHealth.UP);
     }
 
-    private static LoopDisk moveNodeToDisk(String nodeName) throws IOException {
-        assumeTrue(LoopDisk.isSupported(FIXTURE), LoopDisk.REQUIREMENTS);
-        LoopDisk disk = LoopDisk.moveNodeToDisk(FIXTURE, nodeName);
+    private LoopDisk moveNodeToDisk(String nodeName) throws IOException {
+        assumeTrue(LoopDisk.isSupported(fixture), LoopDisk.REQUIREMENTS);
+        LoopDisk disk = LoopDisk.moveNodeToDisk(fixture, nodeName);
         cluster.verifyRecovery();
         return disk;
     }
 
-    private static void waitForDiskFault(String nodeName) {
+    private void waitForDiskFault(String nodeName) {
         cluster.waitForHealth(nodeName, NodeHealth.DOWN);
         cluster.waitForHealthCheck("DISK_FAULT");
     }
 
-    private static void assertServesOldBlob(String nodeName) {
-        var directory = new DataDirectory(FIXTURE, nodeName);
+    private void assertServesOldBlob(String nodeName) {
+        var directory = new DataDirectory(fixture, nodeName);
         SavedBlob blob = cluster.load().listSavedBlobs().stream()
                 .filter(directory::hasIntactBytes)
                 .findFirst()
@@ -191,14 +184,14 @@ class DiskFaultTest {
         CopyAudit.assertIntactCopy(cluster.observer(), nodeName, blob);
     }
 
-    private static void waitForIntactBytes(String nodeName, SavedBlob blob) {
-        var directory = new DataDirectory(FIXTURE, nodeName);
+    private void waitForIntactBytes(String nodeName, SavedBlob blob) {
+        var directory = new DataDirectory(fixture, nodeName);
         Polling.waitUntil(
                 "the repair of %s on %s".formatted(blob, nodeName), TIMEOUT, () -> directory.hasIntactBytes(blob));
     }
 
     /** Saves blobs until one belongs to the node, and returns it once its three replicas hold it. */
-    private static SavedBlob saveBlobOn(String nodeName, int size) {
+    private SavedBlob saveBlobOn(String nodeName, int size) {
         SavedBlob blob = Stream.generate(() -> cluster.load().saveBlobs(1, size).getFirst())
                 .filter(candidate -> listReplicaNames(candidate.digest()).contains(nodeName))
                 .findFirst()
@@ -207,7 +200,7 @@ class DiskFaultTest {
         return blob;
     }
 
-    private static List<String> listReplicaNames(Digest digest) {
+    private List<String> listReplicaNames(Digest digest) {
         return CopyAudit.listReplicaNames(cluster.observer().getLatestMap(), digest);
     }
 }

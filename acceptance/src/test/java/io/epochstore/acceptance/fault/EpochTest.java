@@ -4,7 +4,6 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.BackgroundLoad;
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.SavedBlob;
@@ -25,29 +24,17 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Epochs form one history, and a client with an old map can neither misplace a write nor miss a saved blob. */
-class EpochTest {
+class EpochTest extends SharedClusterTestBase {
     private static final int PLACEMENT_CHANGE_COUNT = 20;
 
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
-
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE, LoadedCluster.createOptions().setNodeCount(6).setRackCount(3));
-    }
-
-    @AfterEach
-    void verifyRecovery() {
-        cluster.verifyRecovery();
+                fixture, LoadedCluster.createOptions().setNodeCount(6).setRackCount(3));
     }
 
     @Test
@@ -81,7 +68,7 @@ class EpochTest {
         String[] drainedNames = {"node-1", "node-2", "node-3"};
         ClusterMap oldMap = cluster.observer().getCurrentMap();
         List<EpochstoreClient> idleClients =
-                Stream.generate(EpochTest::createConnectedClient).limit(4).toList();
+                Stream.generate(this::createConnectedClient).limit(4).toList();
         cluster.runOperation(OperationType.DRAIN, drainedNames);
 
         for (EpochstoreClient idleClient : idleClients) {
@@ -168,14 +155,14 @@ class EpochTest {
         }
     }
 
-    private static EpochstoreClient createConnectedClient() {
-        EpochstoreClient client = FIXTURE.createClient(builder -> builder.timeout(TIMEOUT));
+    private EpochstoreClient createConnectedClient() {
+        EpochstoreClient client = fixture.createClient(builder -> builder.timeout(TIMEOUT));
         cluster.load().saveBlob(client, 512).join();
         return client;
     }
 
     /** Counts the epochs after {@code firstMap} that gave some partition other replicas. */
-    private static long countPlacementChanges(ClusterMap firstMap) {
+    private long countPlacementChanges(ClusterMap firstMap) {
         return cluster.observer().listMaps(firstMap.epoch()).stream()
                 .map(map -> map.assignments().stream()
                         .map(assignment -> assignment.current().listNodeIds())

@@ -41,11 +41,7 @@ class FullDiskTest {
         cluster.waitForHealthCheck("NODE_FULL");
         verifyFullCluster();
 
-        var directory = new DataDirectory(fixture, "node-1");
-        long fullBytes = directory.countAllocatedBytes();
-        addNodes();
-        Polling.waitUntil("node-1 to free space", TIMEOUT, () -> directory.countAllocatedBytes() < fullBytes * 3 / 4);
-        verifyWrites();
+        verifyThatNewNodesFreeSpace();
     }
 
     /** Another program takes the last block of two of the three disks, and never gives it back. */
@@ -65,6 +61,10 @@ class FullDiskTest {
         fillCluster();
         verifyFullCluster();
 
+        verifyThatNewNodesFreeSpace();
+    }
+
+    private void verifyThatNewNodesFreeSpace() throws Exception {
         var directory = new DataDirectory(fixture, "node-1");
         long fullBytes = directory.countAllocatedBytes();
         addNodes();

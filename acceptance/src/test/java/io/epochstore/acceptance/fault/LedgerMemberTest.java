@@ -4,7 +4,6 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.LedgerObserver;
 import io.epochstore.acceptance.fixture.LoadedCluster;
@@ -19,33 +18,27 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** One cluster under load takes each change and fault of the ledger's members in turn. Each leaves three members. */
-class LedgerMemberTest {
+class LedgerMemberTest extends SharedClusterTestBase {
     /** Longer than a starting member waits for an absent one, plus several election timeouts. */
     private static final Duration OBSERVATION_TIME = Duration.ofSeconds(5);
 
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
-    private static LocalCluster processes;
-    private static LedgerObserver ledger;
-    private static int decisionCount;
+    private LocalCluster processes;
+    private LedgerObserver ledger;
+    private int decisionCount;
 
     private String leader;
     private List<String> followers;
 
     @BeforeAll
-    static void startCluster() {
-        cluster = LoadedCluster.start(FIXTURE, LoadedCluster.createOptions().setNodeCount(3));
+    void startCluster() {
+        cluster = LoadedCluster.start(fixture, LoadedCluster.createOptions().setNodeCount(3));
         processes = cluster.processes();
-        ledger = new LedgerObserver(FIXTURE);
+        ledger = new LedgerObserver(fixture);
     }
 
     @BeforeEach
@@ -55,7 +48,7 @@ class LedgerMemberTest {
                 listMemberNames().stream().filter(name -> !name.equals(leader)).toList();
     }
 
-    @AfterEach
+    @Override
     void verifyRecovery() {
         List<String> memberNames = listMemberNames();
         assertThat(memberNames).hasSize(3);
@@ -122,7 +115,7 @@ class LedgerMemberTest {
     @Test
     void waitsForTheOnlyMemberThatHasAReportedEpoch() throws IOException {
         String restoredName = followers.getFirst();
-        var directory = new DataDirectory(FIXTURE, restoredName);
+        var directory = new DataDirectory(fixture, restoredName);
         followers.forEach(processes::killProcess);
         directory.saveCopy();
         cluster.startProcess(restoredName);
@@ -151,13 +144,13 @@ class LedgerMemberTest {
     void startsNoSecondLedgerOnEmptyDisks() throws IOException {
         List<String> names = listMemberNames();
         List<DataDirectory> directories =
-                names.stream().map(name -> new DataDirectory(FIXTURE, name)).toList();
+                names.stream().map(name -> new DataDirectory(fixture, name)).toList();
         names.forEach(processes::killProcess);
         directories.forEach(DataDirectory::saveCopy);
         names.forEach(processes::wipeProcess);
         processes.startProcesses(names);
         assertNoLeader(names);
-        try (EpochstoreClient client = FIXTURE.createClient(builder -> builder.timeout(Duration.ofSeconds(1)))) {
+        try (EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(1)))) {
             assertThatThrownBy(() -> client.put(new byte[] {1})).isInstanceOf(OperationFailedException.class);
         }
         cluster.load().assertAllReadable();
@@ -174,14 +167,14 @@ class LedgerMemberTest {
         resumeAfterOutage();
     }
 
-    private static String spawnMember() {
+    private String spawnMember() {
         String name = processes.spawnLedgerMember();
         ledger.observeMember(name);
         return name;
     }
 
     /** Repeats the change while the ledger cannot decide it, as an operator does. */
-    private static void changeMembers(List<String> addedNames, List<String> removedNames) {
+    private void changeMembers(List<String> addedNames, List<String> removedNames) {
         List<String> addresses = addedNames.stream()
                 .map(name -> ((ProcessEntry.Ledger) processes.getManifest().getProcess(name)).formatMemberAddress())
                 .toList();
@@ -191,13 +184,13 @@ class LedgerMemberTest {
         });
     }
 
-    private static List<String> listMemberNames() {
+    private List<String> listMemberNames() {
         processes.waitForLeader();
         return cluster.admin().listMemberNames();
     }
 
     /** Makes an epoch, and waits until blobs are saved in it. */
-    private static void commitDecision() {
+    private void commitDecision() {
         Map<String, String> settings = Map.of("maintenance_timeout", (100 + ++decisionCount) + "m");
         cluster.admin().waitUntil("a new epoch", TIMEOUT, () -> {
             cluster.admin().updateSettings(settings);
@@ -206,7 +199,7 @@ class LedgerMemberTest {
         cluster.load().waitForWrites(50);
     }
 
-    private static void assertNoLeader(List<String> names) {
+    private void assertNoLeader(List<String> names) {
         long endNanos = System.nanoTime() + OBSERVATION_TIME.toNanos();
         do {
             for (String name : names) {
@@ -223,7 +216,7 @@ class LedgerMemberTest {
     }
 
     /** Writes fail while there is no majority. */
-    private static void resumeAfterOutage() {
+    private void resumeAfterOutage() {
         processes.waitUntilReady(listMemberNames());
         cluster.load().restartWithoutFailures();
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.acceptance.fixture.BackgroundLoad;
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.SavedBlob;
@@ -34,28 +33,21 @@ import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Network partitions, made by dropping packets in the kernel. */
-class PartitionTest {
+class PartitionTest extends SharedClusterTestBase {
     /** One node of each rack, so that some partitions have all 3 replicas on the minority side. */
     private static final List<String> MINORITY_NODES = List.of("node-1", "node-2", "node-3");
 
     private static final InetAddress MINORITY_ADDRESS = NetworkPartition.getClientAddress(0);
 
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
-
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         assumeTrue(NetworkPartition.isSupported(), "network partitions need root, nftables, ss and setpriv");
         cluster = LoadedCluster.start(
-                FIXTURE,
+                fixture,
                 LoadedCluster.createOptions()
                         .setNodeCount(6)
                         .setRackCount(3)
@@ -63,7 +55,7 @@ class PartitionTest {
                         .putSetting("down_timeout", "5s"));
     }
 
-    @AfterEach
+    @Override
     void verifyRecovery() {
         cluster.admin()
                 .waitUntil(
@@ -152,9 +144,9 @@ class PartitionTest {
     }
 
     /** Returns the writes that succeed. Those to a partition with no replica on the majority side cannot. */
-    private static List<SavedBlob> saveOnMajoritySide() {
+    private List<SavedBlob> saveOnMajoritySide() {
         MINORITY_NODES.forEach(name -> cluster.waitForHealth(name, NodeHealth.DOWN));
-        EpochstoreClient client = FIXTURE.createClient(builder -> builder);
+        EpochstoreClient client = fixture.createClient(builder -> builder);
         List<CompletableFuture<SavedBlob>> writes = new ArrayList<>();
         Predicate<Future<?>> isSaved = write -> write.state() == Future.State.SUCCESS;
         Polling.waitUntil("64 writes on the majority side", TIMEOUT, () -> {
@@ -164,7 +156,7 @@ class PartitionTest {
         return writes.stream().filter(isSaved).map(CompletableFuture::join).toList();
     }
 
-    private static void assertRefusesMembershipChanges(String memberName) {
+    private void assertRefusesMembershipChanges(String memberName) {
         try (AdminClient member = cluster.processes().createMemberClient(memberName)) {
             List<CompletableFuture<Operation>> requests = Stream.of(
                             OperationType.DRAIN, OperationType.MAINTENANCE, OperationType.RETIRE)
@@ -183,26 +175,25 @@ class PartitionTest {
     }
 
     /** Uses new clients, which must get their map from the minority side, and a node's HTTP gateway. */
-    private static void assertServesOnlyReads(List<SavedBlob> minorityBlobs, List<SavedBlob> majorityBlobs)
-            throws Exception {
+    private void assertServesOnlyReads(List<SavedBlob> minorityBlobs, List<SavedBlob> majorityBlobs) throws Exception {
         BackgroundLoad.assertReadable(
-                FIXTURE.createClient(
+                fixture.createClient(
                         builder -> builder.localAddress(MINORITY_ADDRESS).timeout(TIMEOUT)),
                 minorityBlobs);
         SavedBlob heldBlob = minorityBlobs.getFirst();
         String path = "/cas/" + heldBlob.digest();
-        assertThat(FIXTURE.sendRequest(FIXTURE.createRequest("node-1", path)).body())
+        assertThat(fixture.sendRequest(fixture.createRequest("node-1", path)).body())
                 .isEqualTo(heldBlob.generateBytes());
 
-        EpochstoreClient client = FIXTURE.createClient(builder -> builder.localAddress(MINORITY_ADDRESS));
+        EpochstoreClient client = fixture.createClient(builder -> builder.localAddress(MINORITY_ADDRESS));
         BackgroundLoad.assertReadable(client, List.of(heldBlob));
         List<CompletableFuture<?>> operations = new ArrayList<>();
         minorityBlobs.forEach(blob -> operations.add(client.putAsync(blob.generateBytes())));
         minorityBlobs.forEach(_ -> operations.add(cluster.load().saveBlob(client, 512)));
         majorityBlobs.forEach(blob -> operations.add(client.getAsync(blob.digest())));
-        HttpRequest.Builder upload = FIXTURE.createRequest("node-1", path)
+        HttpRequest.Builder upload = fixture.createRequest("node-1", path)
                 .PUT(HttpRequest.BodyPublishers.ofByteArray(heldBlob.generateBytes()));
-        assertThat(FIXTURE.sendRequest(upload).statusCode()).isEqualTo(503);
+        assertThat(fixture.sendRequest(upload).statusCode()).isEqualTo(503);
         for (CompletableFuture<?> operation : operations) {
             assertThatThrownBy(operation::join).hasCauseInstanceOf(OperationFailedException.class);
         }

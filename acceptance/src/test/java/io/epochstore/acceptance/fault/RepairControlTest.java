@@ -4,7 +4,6 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.bench.blob.KnownBlob;
@@ -27,37 +26,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
 /** The operator's control over data movement: budgets, cancellation, maintenance expiry and declared loss. */
-class RepairControlTest {
+class RepairControlTest extends SharedClusterTestBase {
     private static final String UNLIMITED_RATE = "1GiB";
     private static final long SLOW_BYTES_PER_SECOND = 512 << 10;
 
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
-
     /** The latency target is out of reach, so that only the budgets limit repair, also on a busy machine. */
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE,
+                fixture,
                 LoadedCluster.createOptions()
                         .setNodeCount(6)
                         .setRackCount(6)
                         .putSetting("repair_latency_target", "1m"));
         cluster.load().saveBlobs(2048, 16 << 10);
-    }
-
-    @AfterEach
-    void verifyRecovery() {
-        cluster.verifyRecovery();
     }
 
     @Test
@@ -168,7 +155,7 @@ class RepairControlTest {
         cluster.processes().startAll();
         cluster.waitForHealthCheck("NO_COVER");
         cluster.load().assertAllReadable();
-        assertThatThrownBy(() -> FIXTURE.createClient(builder -> builder).get(absentDigest))
+        assertThatThrownBy(() -> fixture.createClient(builder -> builder).get(absentDigest))
                 .isInstanceOf(OperationFailedException.class);
 
         OperationRequest request = OperationRequest.of(OperationType.DECLARE_LOSS, List.of(lostNames));
@@ -178,11 +165,11 @@ class RepairControlTest {
                         .asInt())
                 .isPositive();
         cluster.runOperation(OperationType.DECLARE_LOSS, lostNames);
-        assertThatThrownBy(() -> FIXTURE.getClient().get(absentDigest)).isInstanceOf(BlobNotFoundException.class);
+        assertThatThrownBy(() -> fixture.getClient().get(absentDigest)).isInstanceOf(BlobNotFoundException.class);
         cluster.load().setAbsentLookupsEnabled(true);
     }
 
-    private static void cancelOperation(OperationType type, String nodeRate, Runnable waitForProgress) {
+    private void cancelOperation(OperationType type, String nodeRate, Runnable waitForProgress) {
         int partitionCount = countNamedPartitions("node-2");
         setBudget("repair_node_rate", nodeRate);
         Operation operation = cluster.submitOperation(type, "node-2");
@@ -201,7 +188,7 @@ class RepairControlTest {
     }
 
     /** Returns once every node has adopted the setting. */
-    private static void setBudget(String key, String rate) {
+    private void setBudget(String key, String rate) {
         cluster.admin().updateSettings(Map.of(key, rate));
         ClusterMap map = cluster.observer().getCurrentMap();
         Polling.waitUntil(
@@ -212,7 +199,7 @@ class RepairControlTest {
                         .allMatch(node -> cluster.observer().getReportedEpoch(node.name()) >= map.epoch()));
     }
 
-    private static int countNamedPartitions(String nodeName) {
+    private int countNamedPartitions(String nodeName) {
         ClusterMap map = cluster.observer().getCurrentMap();
         int nodeId = Objects.requireNonNull(map.findNode(nodeName)).id();
         return (int) map.assignments().stream()
@@ -220,11 +207,11 @@ class RepairControlTest {
                 .count();
     }
 
-    private static long getMovedBytes() {
+    private long getMovedBytes() {
         return cluster.admin().getStatus().bytesMoved();
     }
 
-    private static void waitForMovedBytes(long byteCount) {
+    private void waitForMovedBytes(long byteCount) {
         cluster.admin().waitUntil("bytes_moved=" + byteCount, TIMEOUT, () -> getMovedBytes() >= byteCount);
     }
 }

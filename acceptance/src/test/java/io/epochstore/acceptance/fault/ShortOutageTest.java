@@ -3,7 +3,6 @@ package io.epochstore.acceptance.fault;
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.SavedBlob;
@@ -17,27 +16,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Pauses, patching and flapping cost clients nothing, and move no more data than a node has missed. */
-class ShortOutageTest {
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
+class ShortOutageTest extends SharedClusterTestBase {
 
     /** The stored data is several times what a node misses, so a needless backfill shows in the moved bytes. */
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE, LoadedCluster.createOptions().setNodeCount(5).setRackCount(5));
+                fixture, LoadedCluster.createOptions().setNodeCount(5).setRackCount(5));
         cluster.load().saveBlobs(1024, 32 << 10);
     }
 
-    @AfterEach
+    @Override
     void verifyRecovery() {
         cluster.admin().updateSettings(Map.of("down_timeout", "10s"));
         cluster.verifyRecovery();
@@ -71,7 +64,7 @@ class ShortOutageTest {
         long movedBytesBefore = waitForStableStatus().bytesMoved();
         ClusterMap firstMap = cluster.observer().getCurrentMap();
 
-        cluster.listNodeNames().forEach(ShortOutageTest::patchNode);
+        cluster.listNodeNames().forEach(this::patchNode);
 
         long movedBytes = waitForStableStatus().bytesMoved() - movedBytesBefore;
         long missedBytes = computeMissedBytes(firstMap);
@@ -101,7 +94,7 @@ class ShortOutageTest {
         }
     }
 
-    private static void patchNode(String name) {
+    private void patchNode(String name) {
         cluster.runOperation(OperationType.MAINTENANCE, name);
         cluster.admin()
                 .waitUntil(
@@ -121,7 +114,7 @@ class ShortOutageTest {
     }
 
     /** Sums the blobs that were written while one of their replicas in {@code firstMap} took no writes. */
-    private static long computeMissedBytes(ClusterMap firstMap) {
+    private long computeMissedBytes(ClusterMap firstMap) {
         long byteCount = 0;
         for (SavedBlob blob : cluster.load().listSavedBlobs()) {
             if (blob.epoch() > firstMap.epoch()) {
@@ -138,7 +131,7 @@ class ShortOutageTest {
     }
 
     /** Returns a settled status that 100 more writes did not change, so that it includes the last heartbeats. */
-    private static ClusterStatus waitForStableStatus() {
+    private ClusterStatus waitForStableStatus() {
         AtomicReference<ClusterStatus> status = new AtomicReference<>();
         cluster.admin().waitUntil("a stable status", TIMEOUT, () -> {
             ClusterStatus earlierStatus = cluster.admin().getStatus();

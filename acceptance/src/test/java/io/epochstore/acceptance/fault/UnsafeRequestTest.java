@@ -4,7 +4,6 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
@@ -24,18 +23,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
 /** A request that would leave a blob with fewer than 2 live copies is refused with its blockers, and for good (P8). */
-class UnsafeRequestTest {
-    @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture();
-
-    private static LoadedCluster cluster;
+class UnsafeRequestTest extends SharedClusterTestBase {
 
     private final Queue<Refusal> refusals = new ConcurrentLinkedQueue<>();
 
@@ -54,15 +48,20 @@ class UnsafeRequestTest {
 
     /** No node becomes DOWN, so only the admission probes can find a dead peer. */
     @BeforeAll
-    static void startCluster() {
+    void startCluster() {
         cluster = LoadedCluster.start(
-                FIXTURE,
+                fixture,
                 LoadedCluster.createOptions().setNodeCount(5).setRackCount(5).putSetting("down_timeout", "10m"));
     }
 
+    @BeforeEach
+    void clearRefusals() {
+        refusals.clear();
+    }
+
     /** By now the cause of each refusal is gone. A new leader then commits any entry that the old one has left. */
-    @AfterEach
-    void verifyThatNoRefusalTookEffect() {
+    @Override
+    void verifyRecovery() {
         cluster.admin().waitUntilSettled(TIMEOUT);
         String leader = cluster.processes().waitForLeader();
         cluster.processes().killProcess(leader);
@@ -141,7 +140,7 @@ class UnsafeRequestTest {
         List<Callable<Optional<Operation>>> submissions = new ArrayList<>();
         for (List<String> nodes : List.of(firstNodes, secondNodes)) {
             AdminClient member =
-                    FIXTURE.addResource(cluster.processes().createMemberClient("ledger-" + (submissions.size() + 1)));
+                    fixture.addResource(cluster.processes().createMemberClient("ledger-" + (submissions.size() + 1)));
             OperationRequest request = OperationRequest.of(type, nodes);
             member.previewOperation(request);
             submissions.add(() -> {

@@ -55,7 +55,7 @@ class DiskFormatGenerator {
 
         saveBlobs(0, 100, Limits.MAX_INLINE_BYTES + 1, 2 * Limits.CHUNK_BYTES + 1);
         admin.runOperation(OperationType.MAINTENANCE, List.of(NODE_NAME), TIMEOUT);
-        cluster.restartProcess(NODE_NAME);
+        cluster.restartProcesses(NODE_NAME);
         cluster.waitUntilReady(List.of(NODE_NAME));
         admin.runOperation(OperationType.RESUME, List.of(NODE_NAME), TIMEOUT);
         saveBlobs(IntStream.rangeClosed(200, 263).toArray());

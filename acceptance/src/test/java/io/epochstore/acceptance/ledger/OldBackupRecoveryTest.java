@@ -59,13 +59,13 @@ class OldBackupRecoveryTest {
 
         fixture.runCli("ledger", "recover", "--config", "cluster/config/ledger-1.conf", "--from", "ledger.backup")
                 .assertSuccess();
-        cluster.restartProcess("ledger-1");
+        cluster.restartProcesses("ledger-1");
         cluster.waitForLeader();
         assertThat(admin.getStatus().epoch()).isGreaterThan(lostEpoch);
         checkBlobs();
         saveBlobs();
 
-        cluster.restartProcess("node-2");
+        cluster.restartProcesses("node-2");
         admin.waitUntilSettled(TIMEOUT);
         runOperation(OperationType.DRAIN, List.of("node-3"));
         cluster.killProcess("node-3");
@@ -100,7 +100,7 @@ class OldBackupRecoveryTest {
         fixture.runCli("ledger", "recover", "--config", "cluster/config/ledger-1.conf", "--from", "ledger.backup")
                 .assertSuccess();
         newNames.forEach(cluster::killProcess);
-        cluster.restartProcess("ledger-1");
+        cluster.restartProcesses("ledger-1");
         cluster.waitUntilReady(oldNames);
         EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(3)));
         ExistenceResult.Checked result = client.findMissing(List.copyOf(savedBlobs.keySet()));

@@ -19,8 +19,6 @@ import java.util.stream.Stream;
 
 /** Samples the gauges, from outside the process where the operating system knows them. Prints every sample. */
 final class ResourceSampler {
-    private static final Path JCMD = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-
     private final ClusterFixture fixture;
     private final LoadedCluster cluster;
     private final Map<String, Series> seriesByKey = new LinkedHashMap<>();
@@ -80,7 +78,7 @@ final class ResourceSampler {
 
     /** Runs a full collection, which also frees native memory that the process would otherwise have kept. */
     void sampleLiveHeap(String name) {
-        String histogram = runProgram(JCMD.toString(), getPid(name), "GC.class_histogram");
+        String histogram = fixture.runJcmd(name, "GC.class_histogram");
         // The serial collector compacts fully only every fourth time, and otherwise leaves filler in place of garbage.
         long fillerBytes = histogram
                 .lines()

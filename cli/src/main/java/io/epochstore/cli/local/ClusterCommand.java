@@ -170,9 +170,7 @@ public final class ClusterCommand {
     @Command(name = "restart", description = "Stop processes if they run, and start them with the same data and ports.")
     void restartProcesses(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
         changeCluster(cluster -> {
-            names.forEach(cluster.getManifest()::getProcess);
-            names.forEach(cluster::stopProcess);
-            cluster.startProcesses(names);
+            cluster.restartProcesses(names.toArray(String[]::new));
             try {
                 cluster.waitUntilReady(names, READY_TIMEOUT);
             } catch (WaitTimeoutException e) {

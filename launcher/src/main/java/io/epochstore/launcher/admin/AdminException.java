@@ -16,7 +16,9 @@ public final class AdminException extends RuntimeException {
 
     private static final long serialVersionUID = 1;
 
+    /** 0 if there was no response. */
     private final int httpStatus;
+
     private final transient JsonNode body;
 
     AdminException(int httpStatus, JsonNode body) {
@@ -27,11 +29,6 @@ public final class AdminException extends RuntimeException {
 
     AdminException(int httpStatus, String code, String message) {
         this(httpStatus, Json.MAPPER.createObjectNode().put("code", code).put("message", message));
-    }
-
-    /** Returns the HTTP status, or 0 if there was no response. */
-    public int getHttpStatus() {
-        return httpStatus;
     }
 
     public String getCode() {

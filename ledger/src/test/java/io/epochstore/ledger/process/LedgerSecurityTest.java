@@ -81,7 +81,7 @@ class LedgerSecurityTest {
     private static void assertForbidden(Runnable request) {
         assertThatThrownBy(request::run)
                 .isInstanceOfSatisfying(
-                        AdminException.class, e -> assertThat(e.getHttpStatus()).isEqualTo(403));
+                        AdminException.class, e -> assertThat(e.getCode()).isEqualTo("FORBIDDEN"));
     }
 
     private static SSLContext createTrustContext(Path caFile) throws Exception {
