@@ -132,7 +132,8 @@ final class ExistenceCheck extends LookupOperation {
         boolean expectsNews = answers.expectsPromptAnswer()
                 || context.router.isMapBehind()
                 || routedEpoch != context.router.getEpoch();
-        if (entry.isCompleting || (expectsNews && !mayCompleteEarly)) {
+        // Under overload every answer is late, and completions would add a read and a write for each digest.
+        if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : expectsNews)) {
             return;
         }
         if (holder != null) {

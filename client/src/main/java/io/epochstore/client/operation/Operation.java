@@ -1,9 +1,11 @@
 package io.epochstore.client.operation;
 
+import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -11,10 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine that runs until it has an answer or its deadline passes. Responses and new maps advance it. While it is
- * unfinished it also gets ticks, at doubling intervals, on which it hedges and retries.
+ * unfinished it also gets ticks, at doubling intervals, on which it hedges and retries. While it {@link #isWaiting} it gets
+ * none, so that a backlog does not take the CPU time that is needed to clear it.
  */
 abstract class Operation {
     private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How often a waiting operation looks for a newer map, which may name other nodes. */
+    private static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An operation is late in this last fraction of its timeout. */
+    private static final int LATE_TIMEOUT_DIVISOR = 5;
 
     /** From this tick on an operation is stalled: it asks for a newer map and spares no node. */
     private static final int STALLED_TICK_COUNT = 4;
@@ -30,6 +39,7 @@ abstract class Operation {
     private int tickCount;
     private boolean isFinished;
     private @Nullable Failure mostTellingFailure;
+    private EventLoop.@Nullable Timer waitTimer;
 
     Operation(OperationContext context, TickQueue tickQueue) {
         this.context = context;
@@ -44,6 +54,11 @@ abstract class Operation {
 
     /** Finishes the operation with {@code failure}, which is the most telling one that it has seen. */
     abstract void handleDeadline(Failure failure);
+
+    /** Whether a tick could achieve nothing. Whatever ends that state calls {@link #resumeTicks}. */
+    boolean isWaiting() {
+        return false;
+    }
 
     long getDeadlineNanos() {
         return startNanos + context.timeoutNanos;
@@ -75,6 +90,23 @@ abstract class Operation {
         isFinished = true;
         context.addOperationCount(-1);
         context.removeMapWaiter(this);
+        cancelWaitTimer();
+    }
+
+    /** Creates an entry for a {@link RequestWindow}, which runs {@code callback} and then advances the operation. */
+    final RequestWindow.Waiter createWaiter(Runnable callback) {
+        return new RequestWindow.Waiter(getDeadlineNanos() - context.timeoutNanos / LATE_TIMEOUT_DIVISOR, () -> {
+            callback.run();
+            resumeTicks();
+            advance();
+        });
+    }
+
+    final void resumeTicks() {
+        if (waitTimer != null) {
+            cancelWaitTimer();
+            scheduleTick(computeTickIntervalNanos());
+        }
     }
 
     /** Has {@link #advance} called when the next map is adopted. */
@@ -109,27 +141,48 @@ abstract class Operation {
         if (!map.hasPlacement()) {
             return new Failure(ErrorCode.UNAVAILABLE, "the cluster has no placement until three nodes are added");
         }
-        return Objects.requireNonNullElse(
-                mostTellingFailure, new Failure(ErrorCode.UNAVAILABLE, "too few replicas are live and answer"));
+        String message = isWaiting()
+                ? "the replicas have not answered this client's earlier requests"
+                : "too few replicas are live and answer";
+        return Objects.requireNonNullElse(mostTellingFailure, new Failure(ErrorCode.UNAVAILABLE, message));
     }
 
     final void runTick() {
         if (isFinished) {
             return;
         }
-        long remainingNanos = getDeadlineNanos() - context.loop.readNanos();
-        if (remainingNanos <= 0) {
+        waitTimer = null;
+        if (context.loop.readNanos() - getDeadlineNanos() >= 0) {
             handleDeadline(getMostTellingFailure());
-            return;
+        } else if (isWaiting()) {
+            waitTimer = scheduleTick(WAIT_CHECK_INTERVAL_NANOS);
+            context.router.refreshMap();
+            advance();
+        } else {
+            scheduleTick(computeTickIntervalNanos());
+            tickCount++;
+            if (isStalled() || context.router.isMapBehind()) {
+                awaitNewMap();
+            }
+            handleTick();
         }
-        long intervalNanos = Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
+    }
+
+    private long computeTickIntervalNanos() {
+        return Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
+    }
+
+    private EventLoop.Timer scheduleTick(long intervalNanos) {
         // Jitter keeps the retries of operations that failed together from arriving together.
-        intervalNanos -= context.loop.getRandom().nextLong(intervalNanos / 4);
-        context.loop.schedule(Math.min(intervalNanos, remainingNanos), this::runTick);
-        tickCount++;
-        if (isStalled() || context.router.isMapBehind()) {
-            awaitNewMap();
+        long delayNanos = intervalNanos - context.loop.getRandom().nextLong(intervalNanos / 4);
+        return context.loop.schedule(
+                Math.clamp(getDeadlineNanos() - context.loop.readNanos(), 0, delayNanos), this::runTick);
+    }
+
+    private void cancelWaitTimer() {
+        if (waitTimer != null) {
+            waitTimer.cancel();
+            waitTimer = null;
         }
-        handleTick();
     }
 }

@@ -3,14 +3,15 @@ package io.epochstore.client.operation;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.operation.ReplicaAnswers.Answer;
 import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
+import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.core.runtime.Lane;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks the most likely holder first, and one more node after each failure or tick. After the first "absent" it asks
  * all healthy nodes of all sets at once. Avoided nodes and then the seeds come last. Concurrent reads of a hot blob are
- * {@link SharedReads}.
+ * {@link SharedReads}. A read waits while the {@link RequestWindow} of every node is full.
  */
 final class ReadOperation extends LookupOperation {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -42,6 +43,7 @@ final class ReadOperation extends LookupOperation {
     private static final long AWAY_FROM_HOME_COST = 8;
 
     private final ReadQuery query;
+    private final TrafficClass trafficClass;
     private final boolean isHot;
     private final @Nullable Peer preferredHolder;
     private final BiConsumer<GetResult, @Nullable Peer> callback;
@@ -49,6 +51,7 @@ final class ReadOperation extends LookupOperation {
     private int askedSeedCount;
     private boolean isLeader;
     private boolean isFollower;
+    private RequestWindow.@Nullable Waiter waiter;
 
     /** A request that has timed out is probably still in its node's queue. */
     private boolean hasTimedOut;
@@ -61,6 +64,7 @@ final class ReadOperation extends LookupOperation {
             BiConsumer<GetResult, @Nullable Peer> callback) {
         super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
         this.query = query;
+        trafficClass = query instanceof ReadQuery.Range ? TrafficClass.BULK_READ : TrafficClass.SMALL_READ;
         isHot = query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest());
         this.preferredHolder = preferredHolder;
         this.callback = callback;
@@ -73,6 +77,11 @@ final class ReadOperation extends LookupOperation {
         if (!isFollower && !isQueued()) {
             askNodes();
         }
+    }
+
+    @Override
+    boolean isWaiting() {
+        return isFollower || waiter != null;
     }
 
     /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
@@ -93,8 +102,11 @@ final class ReadOperation extends LookupOperation {
             if (route == null) {
                 awaitNewMap();
             } else {
+                leaveQueues();
                 answers = new ReplicaAnswers(route);
-                askBestNode(answers);
+                if (!askBestNode(answers)) {
+                    joinQueues(answers);
+                }
             }
             return;
         }
@@ -116,18 +128,47 @@ final class ReadOperation extends LookupOperation {
      */
     private void failOver(ReplicaAnswers current) {
         int index = findBestNode(current);
-        if (index >= 0
-                && (!current.route.isAvoided(index)
-                        || current.countAnswers(Answer.PENDING) == 0
-                        || context.router.getHedgePolicy().tryAcquireHedge())) {
-            context.readFailoverCount++;
+        if (index < 0) {
+            joinQueues(current);
+        } else if (!current.route.isAvoided(index)
+                || current.countAnswers(Answer.PENDING) == 0
+                || context.router.getHedgePolicy().tryAcquireHedge()) {
+            context.readFailoverCount += current.countAnswers(Answer.UNASKED) < current.route.getPeerCount() ? 1 : 0;
             askNode(current, index);
         }
     }
 
+    /** Waits for a slot at any unasked node, all of whose windows are full. Nodes that have failed count as unasked. */
+    private void joinQueues(ReplicaAnswers current) {
+        if (waiter != null || current.countAnswers(Answer.UNASKED) == 0) {
+            return;
+        }
+        current.resetFailures();
+        waiter = createWaiter(this::leaveQueues);
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (current.getAnswer(index) == Answer.UNASKED) {
+                current.route.getPeer(index).getWindow(trafficClass).addWaiter(waiter);
+            }
+        }
+    }
+
+    private void leaveQueues() {
+        if (waiter != null) {
+            waiter.cancel();
+            waiter = null;
+        }
+    }
+
+    /** Once a node has said "absent" the read is under way and needs the other answers, so it does not wait. */
+    private boolean mayAskNode(ReplicaAnswers current, int index) {
+        return current.getAnswer(index) == Answer.UNASKED
+                && (!current.route.getPeer(index).getWindow(trafficClass).isFull()
+                        || current.countAnswers(Answer.ABSENT) > 0);
+    }
+
     @Override
     void handleTick() {
-        if (isFollower || (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge())) {
+        if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
             return;
         }
         permitFreshEpochRetry();
@@ -168,11 +209,13 @@ final class ReadOperation extends LookupOperation {
         }
     }
 
-    private void askBestNode(ReplicaAnswers current) {
+    /** Returns false if no node may be asked. */
+    private boolean askBestNode(ReplicaAnswers current) {
         int index = findBestNode(current);
         if (index >= 0) {
             askNode(current, index);
         }
+        return index >= 0;
     }
 
     /** Returns the unasked node with the lowest cost, or -1. Only a hot blob is spread over its replicas. */
@@ -184,7 +227,7 @@ final class ReadOperation extends LookupOperation {
         long bestCost = Long.MAX_VALUE;
         for (int step = 0; step < peerCount; step++) {
             int index = (startIndex + step) % peerCount;
-            if (current.getAnswer(index) == Answer.UNASKED) {
+            if (mayAskNode(current, index)) {
                 Peer peer = route.getPeer(index);
                 long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
@@ -202,7 +245,7 @@ final class ReadOperation extends LookupOperation {
 
     private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
-            if (current.getAnswer(index) == Answer.UNASKED && (includesAvoided || !current.route.isAvoided(index))) {
+            if (mayAskNode(current, index) && (includesAvoided || !current.route.isAvoided(index))) {
                 askNode(current, index);
             }
         }
@@ -211,6 +254,8 @@ final class ReadOperation extends LookupOperation {
     private void askNode(ReplicaAnswers current, int index) {
         Peer peer = current.route.getPeer(index);
         current.setAnswer(index, Answer.PENDING);
+        leaveQueues();
+        resumeTicks();
         sendQuery(peer, current.route.getEpoch(), response -> {
             if (isFinished() || acceptContent(peer, response)) {
                 return;
@@ -230,6 +275,9 @@ final class ReadOperation extends LookupOperation {
         List<Peer> seeds = context.router.listSeeds();
         for (int count = Math.min(seeds.size(), MAX_SEEDS_PER_TICK); count > 0; count--) {
             Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
+            if (seed.getWindow(trafficClass).isFull()) {
+                continue;
+            }
             sendQuery(seed, context.router.getEpoch(), response -> {
                 if (!isFinished() && response instanceof Content) {
                     acceptContent(seed, response);
@@ -239,10 +287,11 @@ final class ReadOperation extends LookupOperation {
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
-        if (query instanceof ReadQuery.Range) {
-            peer.sendRequest(Lane.BULK, query.createRequest(epoch), BULK_TIMEOUT_NANOS, handler);
+        if (query instanceof ReadQuery.Range range) {
+            peer.sendContentRequest(
+                    trafficClass, query.createRequest(epoch), range.length(), BULK_TIMEOUT_NANOS, handler);
         } else {
-            peer.sendRead(query.createRequest(epoch), REQUEST_TIMEOUT_NANOS, handler);
+            peer.sendContentRequest(trafficClass, query.createRequest(epoch), 0, REQUEST_TIMEOUT_NANOS, handler);
         }
     }
 
@@ -264,6 +313,7 @@ final class ReadOperation extends LookupOperation {
 
     private void finish(GetResult result, @Nullable Peer holder) {
         markFinished();
+        leaveQueues();
         releaseFollowers(result instanceof GetResult.Found found ? found : null, holder);
         callback.accept(result, holder);
     }
@@ -280,6 +330,7 @@ final class ReadOperation extends LookupOperation {
             }
             follower.isFollower = false;
             if (found == null) {
+                follower.resumeTicks();
                 follower.advance();
             } else {
                 context.sharedReadCount++;

@@ -78,16 +78,24 @@ final class ReplicaAnswers {
         return false;
     }
 
-    /** Whether a request waits at a node that is working through its queue, and only avoided nodes are left to ask. */
+    /** Whether a request waits at a node that is working through its queue, however slowly. */
+    boolean isQueuedAtWorkingNode() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.PENDING && route.getPeer(index).hasAnsweredRecently()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether {@link #isQueuedAtWorkingNode}, and only avoided nodes are left to ask. */
     boolean isQueuedWithoutAlternative() {
-        boolean isQueued = false;
         for (int index = 0; index < answers.length; index++) {
             if (answers[index] == Answer.ABSENT || (answers[index] == Answer.UNASKED && !route.isAvoided(index))) {
                 return false;
             }
-            isQueued |= answers[index] == Answer.PENDING && route.getPeer(index).hasAnsweredRecently();
         }
-        return isQueued;
+        return isQueuedAtWorkingNode();
     }
 
     /** Whether some current member is unlikely to answer "absent" soon, so that only the ledger can show freshness. */

@@ -4,8 +4,9 @@ import io.epochstore.client.BlobSink;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.RequestWindow;
+import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Limits;
-import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -32,6 +33,8 @@ final class ReplicaWrite {
 
     private enum State {
         IDLE,
+        /** Waits for a slot of the node's {@link RequestWindow}. */
+        QUEUED,
         BUSY,
         /** Waits for {@link #permitRetry} or a new epoch. */
         FAILED
@@ -49,6 +52,7 @@ final class ReplicaWrite {
     private long staleEpoch = -1;
     private boolean mayHaveAddedCopy;
     private long backlogBytes;
+    private RequestWindow.@Nullable Waiter waiter;
 
     private long uploadId;
     private long stagedByteCount;
@@ -88,9 +92,17 @@ final class ReplicaWrite {
         return mayHaveAddedCopy || (state == State.BUSY && attemptEpoch < epoch && hasSentContent());
     }
 
-    /** Whether a request is pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
+    /** Whether a request is queued or pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
     boolean isInProgress(long epoch) {
-        return state == State.BUSY || staleEpoch >= epoch;
+        return state == State.QUEUED || state == State.BUSY || staleEpoch >= epoch;
+    }
+
+    boolean isQueued() {
+        return state == State.QUEUED;
+    }
+
+    boolean hasFailed() {
+        return state == State.FAILED;
     }
 
     void permitRetry() {
@@ -101,6 +113,9 @@ final class ReplicaWrite {
 
     /** Takes the next step toward an acknowledgment in {@code epoch}. The node is now at the address of {@code newestPeer}. */
     void advance(Peer newestPeer, long epoch) {
+        if (!newestPeer.equals(peer)) {
+            leaveQueue();
+        }
         if (isInProgress(epoch) || acknowledgedEpoch == epoch || (state == State.FAILED && attemptEpoch == epoch)) {
             return;
         }
@@ -108,15 +123,22 @@ final class ReplicaWrite {
             releaseBacklog();
             peer = newestPeer;
         }
+        if (needsSlot() && peer.getWindow(getTrafficClass()).isFull()) {
+            state = State.QUEUED;
+            waiter = operation.createWaiter(this::leaveQueue);
+            peer.getWindow(getTrafficClass()).addWaiter(waiter);
+            return;
+        }
         operation.context.writeRetryCount += isRetry ? 1 : 0;
         operation.hasRetried |= isRetry;
         isRetry = true;
         state = State.BUSY;
         attemptEpoch = epoch;
         if (!needsContent) {
-            sendWrite(new Commit(epoch, operation.digest, uploadId));
+            Commit commit = new Commit(epoch, operation.digest, uploadId);
+            peer.sendRequest(commit.getLane(), commit, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
         } else if (size <= Limits.CHUNK_BYTES) {
-            operation.source.readChunk(0, (int) size, this::sendContent);
+            readContent();
         } else {
             startUpload();
         }
@@ -128,7 +150,9 @@ final class ReplicaWrite {
         backlogBytes = byteCount;
     }
 
-    void cancelUpload() {
+    /** Stops whatever has not been sent yet. */
+    void cancelAttempt() {
+        leaveQueue();
         if (upload != null) {
             upload.cancel();
             upload = null;
@@ -137,12 +161,39 @@ final class ReplicaWrite {
     }
 
     void release() {
-        cancelUpload();
+        cancelAttempt();
         releaseBacklog();
+    }
+
+    /** A write that has met a new epoch does not queue again, since a long queue could outlast every epoch. */
+    private boolean needsSlot() {
+        return size <= Limits.CHUNK_BYTES && needsContent && !(isRetry && staleEpoch == attemptEpoch);
+    }
+
+    private TrafficClass getTrafficClass() {
+        return size <= Limits.MAX_INLINE_BYTES ? TrafficClass.SMALL_WRITE : TrafficClass.BULK_WRITE;
+    }
+
+    private void leaveQueue() {
+        if (waiter != null) {
+            waiter.cancel();
+            waiter = null;
+            state = State.IDLE;
+        }
     }
 
     private void releaseBacklog() {
         chargeBacklog(0);
+    }
+
+    /** Holds the request's slots while the source is read, or one free slot would admit every waiting write. */
+    private void readContent() {
+        RequestWindow window = peer.getWindow(getTrafficClass());
+        window.acquireSlots((int) size);
+        operation.source.readChunk(0, (int) size, result -> {
+            sendContent(result);
+            window.releaseSlots((int) size);
+        });
     }
 
     private void sendContent(ChunkResult result) {
@@ -150,13 +201,15 @@ final class ReplicaWrite {
             return;
         }
         switch (result) {
-            case ChunkResult.Chunk(byte[] content) -> sendWrite(new Put(attemptEpoch, operation.digest, content));
+            case ChunkResult.Chunk(byte[] content) ->
+                peer.sendContentRequest(
+                        getTrafficClass(),
+                        new Put(attemptEpoch, operation.digest, content),
+                        content.length,
+                        REQUEST_TIMEOUT_NANOS,
+                        this::handleWriteResponse);
             case Failed error -> operation.abort(error);
         }
-    }
-
-    private void sendWrite(BlobRequest.Write request) {
-        peer.sendRequest(request.getLane(), request, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
     }
 
     private void handleWriteResponse(Response response) {

@@ -95,6 +95,18 @@ public final class WriteOperation extends Operation {
     }
 
     @Override
+    boolean isWaiting() {
+        boolean hasQueuedReplica = false;
+        for (ReplicaWrite replica : replicas) {
+            if (replica.hasFailed()) {
+                return false;
+            }
+            hasQueuedReplica |= replica.isQueued();
+        }
+        return hasQueuedReplica;
+    }
+
+    @Override
     long getDeadlineNanos() {
         long size = source.getSize();
         long totalNanos = size * TIMEOUT_NANOS_PER_BYTE;
@@ -149,6 +161,7 @@ public final class WriteOperation extends Operation {
             return;
         }
         recordFailure(failure);
+        resumeTicks();
         hasFailedReplica |= !isStale;
         if (isStale && context.router.isMapBehind()) {
             awaitNewMap();
@@ -177,6 +190,11 @@ public final class WriteOperation extends Operation {
             if (replica.hasAcknowledged()) {
                 return;
             }
+            if (replica.isQueued() && peer.isBacklogFull()) {
+                replicas.remove(replica);
+                replica.release();
+                return;
+            }
             replica.chargeBacklog(Math.clamp(source.getSize(), MIN_BACKLOG_CHARGE_BYTES, MAX_BACKLOG_CHARGE_BYTES));
         }
         replica.advance(peer, epoch);
@@ -190,22 +208,22 @@ public final class WriteOperation extends Operation {
                 return false;
             }
         }
-        return !hasFailedReplica && !isStalled();
+        return !hasFailedReplica && !isStalled() && !isWaiting();
     }
 
     /** Ends a saved write, or one that may not be retried, once no member is worth waiting for. */
     private void finishIfIdle(Route route, long epoch) {
-        boolean isWaiting = false;
+        boolean isInProgress = false;
         for (ReplicaWrite replica : replicas) {
             if (!route.isWritable(replica.getPeer())) {
-                replica.cancelUpload();
+                replica.cancelAttempt();
             } else if (!isSaved || !replica.hasAcknowledged()) {
-                isWaiting |= replica.isInProgress(epoch);
+                isInProgress |= replica.isInProgress(epoch);
             }
         }
-        if (!isWaiting && isSaved) {
+        if (!isInProgress && isSaved) {
             finish();
-        } else if (!isWaiting && fixedEpoch != NEWEST_EPOCH) {
+        } else if (!isInProgress && fixedEpoch != NEWEST_EPOCH) {
             handleDeadline(getMostTellingFailure());
         }
     }

@@ -15,6 +15,9 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.Transport;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -40,6 +43,7 @@ public final class Peer {
     private final Transport transport;
     private final int nodeId;
     private final Endpoint endpoint;
+    private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
     private int pendingReadCount;
     private long lastProgressNanos;
@@ -59,6 +63,9 @@ public final class Peer {
         this.transport = transport;
         this.nodeId = nodeId;
         this.endpoint = endpoint;
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            windows.put(trafficClass, new RequestWindow(loop));
+        }
     }
 
     public int getNodeId() {
@@ -73,7 +80,11 @@ public final class Peer {
         return pendingReadCount;
     }
 
-    /** Sends a request whose latency says nothing about the node, such as a write. */
+    public RequestWindow getWindow(TrafficClass trafficClass) {
+        return Objects.requireNonNull(windows.get(trafficClass));
+    }
+
+    /** Sends a request that no window counts, and whose latency says nothing about the node. */
     public void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         transport.sendRequest(endpoint, lane, request, timeoutNanos, response -> {
             observeResponse(response, loop.readNanos());
@@ -81,21 +92,26 @@ public final class Peer {
         });
     }
 
-    /** Sends a small read, which a healthy node answers within the hedge delay. */
-    public void sendRead(Request request, long timeoutNanos, Consumer<Response> handler) {
+    /** Sends a request that moves up to {@code byteCount} bytes of content, and counts it in the window of its class. */
+    public void sendContentRequest(
+            TrafficClass trafficClass, Request request, int byteCount, long timeoutNanos, Consumer<Response> handler) {
         long startNanos = loop.readNanos();
-        if (pendingReadCount++ == 0) {
+        if (trafficClass == TrafficClass.SMALL_READ && pendingReadCount++ == 0) {
             lastProgressNanos = startNanos;
         }
-        transport.sendRequest(endpoint, Lane.INTERACTIVE, request, timeoutNanos, response -> {
+        RequestWindow window = getWindow(trafficClass);
+        window.acquireSlots(byteCount);
+        transport.sendRequest(endpoint, trafficClass.getLane(), request, timeoutNanos, response -> {
             long nowNanos = loop.readNanos();
-            pendingReadCount--;
-            if (!(response instanceof Failure failure)) {
-                recordLatency(nowNanos - startNanos);
-            } else if (failure.code() == ErrorCode.UNAVAILABLE) {
-                markImpaired();
+            if (trafficClass == TrafficClass.SMALL_READ) {
+                observeSmallRead(response, nowNanos - startNanos);
             }
             observeResponse(response, nowNanos);
+            if (response instanceof Failure failure && failure.code() != ErrorCode.STALE_EPOCH) {
+                window.recordFailure(byteCount);
+            } else {
+                window.recordResponse(byteCount, nowNanos - startNanos);
+            }
             handler.accept(response);
         });
     }
@@ -130,6 +146,16 @@ public final class Peer {
 
     public boolean isBacklogFull() {
         return backlogBytes >= MAX_BACKLOG_BYTES;
+    }
+
+    /** A healthy node answers a small read within the hedge delay. */
+    private void observeSmallRead(Response response, long latencyNanos) {
+        pendingReadCount--;
+        if (!(response instanceof Failure failure)) {
+            recordLatency(latencyNanos);
+        } else if (failure.code() == ErrorCode.UNAVAILABLE) {
+            markImpaired();
+        }
     }
 
     private void observeResponse(Response response, long nowNanos) {

@@ -1,0 +1,16 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.runtime.Lane;
+
+/** The requests that share a {@link RequestWindow}. A backlog of one class does not make another wait. */
+public enum TrafficClass {
+    SMALL_READ,
+    SMALL_WRITE,
+    BULK_READ,
+    /** Blobs of up to one chunk. A larger upload limits its own chunks in flight. */
+    BULK_WRITE;
+
+    Lane getLane() {
+        return this == SMALL_READ || this == SMALL_WRITE ? Lane.INTERACTIVE : Lane.BULK;
+    }
+}
