@@ -13,6 +13,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.SimulatedNetwork;
+import io.epochstore.testkit.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class ScriptedCluster {
     Duration lastLatency = Duration.ZERO;
 
     private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final List<SimulatedTransport> transports = new ArrayList<>();
     private ClusterMap map = ScriptedReplica.createMap(1, endpoints, ScriptedReplica.createFirstAssignment());
 
     ScriptedCluster() {
@@ -44,7 +46,8 @@ final class ScriptedCluster {
             replica.history.adoptSnapshot(map);
             replicas.add(replica);
             loops.add(scheduler.createLoop());
-            network.attach(endpoint, loops.getLast()).setRequestHandler(replica);
+            transports.add(network.attach(endpoint, loops.getLast()));
+            transports.getLast().setRequestHandler(replica);
         }
         client = createClient("client", new ClientConfig(endpoints));
         client.adoptMap(map);
@@ -98,6 +101,19 @@ final class ScriptedCluster {
     void failRequests(Class<? extends Request> type, ErrorCode code, int... nodeIds) {
         for (int nodeId : nodeIds) {
             getReplica(nodeId).override = request -> type.isInstance(request) ? new Failure(code, "scripted") : null;
+        }
+    }
+
+    /** Has every node handle its requests in order and at this rate, also those that the client has given up on. */
+    void limitRequestRate(int requestsPerSecond) {
+        long serviceNanos = Duration.ofSeconds(1).toNanos() / requestsPerSecond;
+        for (ScriptedReplica replica : replicas) {
+            long[] idleNanos = {0};
+            transports.get(replica.nodeId - 1).setRequestHandler((request, responder) -> {
+                idleNanos[0] = Math.max(idleNanos[0], scheduler.readNanos()) + serviceNanos;
+                scheduler.schedule(
+                        idleNanos[0] - scheduler.readNanos(), () -> replica.handleRequest(request, responder));
+            });
         }
     }
 

@@ -1,0 +1,189 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedCluster.assertFound;
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A client with more work than the nodes can do at once, on simulated time. */
+class OverloadTest {
+    private static final int REQUESTS_PER_SECOND = 2000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final List<Object> results = new ArrayList<>();
+    private int writeCount;
+
+    @AfterEach
+    void checkNoOperationLeaks() {
+        cluster.waitUntilIdle();
+    }
+
+    @Test
+    void sendsEachCopyOnceFromABacklogThatOutlastsTheRequestTimeout() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+
+        startWrites(4 * REQUESTS_PER_SECOND);
+        cluster.waitUntilIdle();
+
+        assertAllSaved();
+        assertThat(cluster.countRequests(Put.class)).isEqualTo(3L * writeCount);
+    }
+
+    @Test
+    void savesAtTheNodesRateUnderTwiceThatLoadAndThenRecovers() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        offerLoad(2 * REQUESTS_PER_SECOND, 12, _ -> startWrites(1));
+
+        offerLoad(2 * REQUESTS_PER_SECOND, 5, _ -> startWrites(1));
+        assertThat(countResults(PutResult.Saved.class)).isGreaterThan(5L * REQUESTS_PER_SECOND * 85 / 100);
+
+        offerLoad(REQUESTS_PER_SECOND / 2, 6, _ -> startWrites(1));
+        offerLoad(REQUESTS_PER_SECOND / 2, 5, _ -> startWrites(1));
+        assertThat(results).hasOnlyElementsOfType(PutResult.Saved.class);
+        assertThat(cluster.client.getOperationCount()).isLessThan(10);
+    }
+
+    @Test
+    void readsAtTheNodesRateUnderTwiceThatLoad() {
+        int capacity = 3 * REQUESTS_PER_SECOND;
+        List<Digest> digests = IntStream.range(0, 30_000)
+                .mapToObj(seed -> cluster.storeBlob(createContent(seed, 16), 1, 2, 3))
+                .toList();
+        IntConsumer startRead = index -> cluster.client.get(digests.get(index % digests.size()), results::add);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        offerLoad(2 * capacity, 12, startRead);
+
+        offerLoad(2 * capacity, 5, startRead);
+
+        assertThat(countResults(GetResult.Found.class)).isGreaterThan(5L * capacity * 85 / 100);
+        assertThat(countResults(GetResult.NotFound.class)).isZero();
+    }
+
+    @Test
+    void fetchesLittleTwiceFromABacklogOfLargeReads() {
+        byte[] content = createContent(1, Limits.CHUNK_BYTES / 4);
+        Digest digest = cluster.storeBlob(content, 1, 2, 3);
+        int readCount = 1500;
+        cluster.limitRequestRate(150);
+
+        for (int index = 0; index < readCount; index++) {
+            cluster.client.getRange(digest, 0, content.length - 1, result -> results.add(result.getClass()));
+        }
+        cluster.waitUntilIdle();
+
+        assertThat(results).hasSize(readCount).containsOnly(GetResult.Found.class);
+        assertThat(cluster.countRequests(Read.class)).isLessThan(readCount * 5L / 4);
+    }
+
+    @Test
+    void pacesRefusedWritesAndServesReadsMeanwhile() {
+        byte[] content = createContent(-1, 16);
+        Digest digest = cluster.storeBlob(content, 1, 2, 3);
+        cluster.failRequests(Put.class, ErrorCode.NO_QUORUM, 1, 2, 3);
+        startWrites(20_000);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertFound(cluster.get(digest), content);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(10));
+        assertThat(cluster.countRequests(Put.class)).isLessThan(writeCount);
+
+        cluster.replicas.forEach(replica -> replica.override = _ -> null);
+        cluster.waitUntilIdle();
+        assertAllSaved();
+    }
+
+    @Test
+    void savesABacklogThroughFrequentEpochs() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        startWrites(2 * REQUESTS_PER_SECOND);
+
+        for (int count = 0; count < 6; count++) {
+            cluster.scheduler.runFor(Duration.ofMillis(800));
+            cluster.commitEpoch(1, 2, 3, true);
+            cluster.publishMap(1, 2, 3);
+        }
+        cluster.waitUntilIdle();
+
+        assertAllSaved();
+    }
+
+    @Test
+    void movesWaitingWritesToTheMembersOfANewMap() {
+        IntStream.of(1, 2).forEach(nodeId -> cluster.getLoop(nodeId).pause());
+        startWrites(5000);
+        cluster.scheduler.runFor(Duration.ofMillis(500));
+
+        cluster.commitEpoch(3, 4, 5, false);
+        cluster.publishMap(3, 4, 5);
+        cluster.waitUntilIdle();
+
+        assertAllSaved();
+    }
+
+    @Test
+    void readsOnlyTheSourcesThatItCanSend() {
+        List<Consumer<ChunkResult>> pendingReads = new ArrayList<>();
+        byte[] content = createContent(1, Limits.MAX_INLINE_BYTES);
+        BlobSource source = new BlobSource() {
+            @Override
+            public long getSize() {
+                return content.length;
+            }
+
+            @Override
+            public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+                pendingReads.add(callback);
+            }
+        };
+        Digest digest = Digest.compute(content);
+
+        for (writeCount = 0; writeCount < 1000; writeCount++) {
+            cluster.client.put(digest, source, results::add);
+        }
+
+        assertThat((long) pendingReads.size() * content.length).isLessThanOrEqualTo(3 * (16L << 20));
+        while (!pendingReads.isEmpty()) {
+            List<Consumer<ChunkResult>> dueReads = List.copyOf(pendingReads);
+            pendingReads.clear();
+            dueReads.forEach(callback -> callback.accept(new ChunkResult.Chunk(content)));
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+        }
+        assertAllSaved();
+    }
+
+    private void startWrites(int count) {
+        for (int index = 0; index < count; index++) {
+            cluster.client.put(createContent(writeCount++, 16), results::add);
+        }
+    }
+
+    /** Starts operations on schedule, and leaves in {@code results} those of that period. */
+    private void offerLoad(int operationsPerSecond, int seconds, IntConsumer startOperation) {
+        results.clear();
+        for (int index = 0; index < operationsPerSecond * seconds; index++) {
+            startOperation.accept(index);
+            cluster.scheduler.runFor(Duration.ofSeconds(1).dividedBy(operationsPerSecond));
+        }
+    }
+
+    private long countResults(Class<?> type) {
+        return results.stream().filter(type::isInstance).count();
+    }
+
+    private void assertAllSaved() {
+        assertThat(countResults(PutResult.Saved.class)).isEqualTo(writeCount);
+    }
+}
