@@ -26,7 +26,7 @@ final class RatisSettings {
     static final int MAX_MESSAGE_BYTES = Limits.MAX_REQUEST_FRAME_BYTES - (64 << 10);
 
     /** Ratis keeps the open segment on the heap, where a small entry takes several times its size. A larger entry fits. */
-    private static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("512KB");
+    private static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("128KB");
 
     private RatisSettings() {}
 
