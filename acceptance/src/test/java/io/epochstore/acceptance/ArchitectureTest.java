@@ -25,7 +25,7 @@ class ArchitectureTest {
     private static final Pattern ADAPTER_CLASSES = Pattern.compile(String.join(
             "|",
             "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
-            "io\\.epochstore\\.node\\.(process|gateway|lfs)\\..*",
+            "io\\.epochstore\\.node\\.(process|gateway)\\..*",
             "io\\.epochstore\\.store\\.(disk\\.|LocalStore).*",
             "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource).*"));
 
