@@ -60,7 +60,7 @@ public final class SegmentSummary {
         String name = FileNames.formatSummary(segmentId);
         byte[] bytes = new byte[PREFIX_BYTES + copyCount * ENTRY_BYTES];
         ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(segmentId).putLong(holeBytes);
-        pages.forEach(page -> buffer.put(page.array(), 0, page.position()));
+        pages.forEach(page -> buffer.put(page.slice(0, page.position())));
         buffer.putInt(0, computeChecksum(bytes));
         try (DiskFile file = disk.openOrCreateFile(name)) {
             file.write(0, bytes);
