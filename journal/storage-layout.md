@@ -19,8 +19,9 @@ docs/storage.md has the current figures. Options without numbers were rejected o
 A large blob's file name holds its whole index entry. A reference record in a segment would need two ordered syncs per
 commit, and a sweep for orphans.
 
-Large writes start the writeback of each 512 KiB with `sync_file_range`, so that the device works while the next part is
-copied. 1 MiB appends reached 92% to 114% of `dd` with direct I/O. The call's own share of that was not measured.
+Buffered writes at first started the writeback of each 512 KiB with `sync_file_range`, so that the device would work while the
+next part was copied. Timed alone, that was a loss, and it is removed: it doubled the requests to the device, and 4 KiB PUTs at a
+concurrency of 4,096 ran at 139,700, 141,200 and 146,000 a second with it, and 148,000, 149,300 and 151,000 without.
 
 Segments grow as they are written, so each `fdatasync` also commits the file system's metadata. Writing zeros ahead would
 avoid that, and double the bytes written. It is the first thing to try for the append p99, which missed 25 ms with 12 stores

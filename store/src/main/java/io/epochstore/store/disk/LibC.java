@@ -31,7 +31,6 @@ enum LibC {
     FTRUNCATE("ftruncate"),
     FALLOCATE("fallocate"),
     POSIX_FADVISE("posix_fadvise"),
-    SYNC_FILE_RANGE("sync_file_range"),
     STATX("statx");
 
     static final int EINVAL = 22;

@@ -30,7 +30,6 @@ final class LinuxFile implements DiskFile {
     private static final int FADV_RANDOM = 1;
     private static final int FADV_DONTNEED = 4;
     private static final int FALLOC_PUNCH_HOLE_KEEP_SIZE = 0x2 | 0x1;
-    private static final int SYNC_FILE_RANGE_WRITE = 2;
     private static final int AT_EMPTY_PATH = 0x1000;
     private static final int STATX_SIZE = 0x200;
     private static final int STATX_SIZE_OFFSET = 40;
@@ -270,23 +269,12 @@ final class LinuxFile implements DiskFile {
 
     /** Writes through the page cache, and returns the position after the bytes. */
     private long writeBuffered(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
-        boolean isLarge = byteCount > WRITE_UNIT_BYTES;
         for (long next = position; next < position + byteCount; ) {
-            int unitRemainder = WRITE_UNIT_BYTES - (isLarge ? (int) (next % WRITE_UNIT_BYTES) : 0);
-            int length = (int) Math.min(unitRemainder, position + byteCount - next);
+            int length = (int) Math.min(WRITE_UNIT_BYTES, position + byteCount - next);
             MemorySegment buffer = SCRATCH.get().getBuffer(length);
             cursor.copyNext(buffer, length);
             writeFully(buffer.address(), length, next);
             next += length;
-            if (isLarge && length == unitRemainder) {
-                // The device writes this unit while the next is copied, and the final sync has little left to do.
-                callChecked(
-                        LibC.SYNC_FILE_RANGE,
-                        descriptor,
-                        next - WRITE_UNIT_BYTES,
-                        WRITE_UNIT_BYTES,
-                        SYNC_FILE_RANGE_WRITE);
-            }
         }
         return position + byteCount;
     }
