@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the processes of a local cluster: their CPU time, also that of killed ones, their new threads and their exits. Thread-safe. */
@@ -82,7 +83,7 @@ public final class ServerMonitor implements AutoCloseable {
                     pinner.assignThreads(cluster);
                 }
             }
-        } catch (InterruptedException | LauncherException _) {
+        } catch (InterruptedException | CancellationException | LauncherException _) {
             // The cluster is being deleted.
         }
     }
