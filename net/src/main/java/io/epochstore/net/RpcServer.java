@@ -22,6 +22,12 @@ public final class RpcServer implements AutoCloseable {
     /** Past this much, it answers new requests with {@code OVERLOADED}. */
     private static final long HARD_LIMIT_BYTES = 96 << 20;
 
+    /**
+     * Small writes share a connection with reads, so pausing it for them would make reads wait for the disk. They count only
+     * toward this limit, past which they are answered with {@code OVERLOADED}.
+     */
+    static final long SMALL_WRITE_LIMIT_BYTES = 32 << 20;
+
     /** Past this much in incomplete and waiting frames, it closes each connection that adds to them. */
     private static final long UNPARSED_LIMIT_BYTES = 128 << 20;
 
@@ -34,6 +40,7 @@ public final class RpcServer implements AutoCloseable {
     private final Set<ServerConnection> connections = new LinkedHashSet<>();
     private final Channel listener;
     private long usedBytes;
+    private long smallWriteBytes;
     private long unparsedBytes;
 
     private RpcServer(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
@@ -87,12 +94,20 @@ public final class RpcServer implements AutoCloseable {
         usedBytes += byteCountChange;
     }
 
+    void addSmallWriteBytes(long byteCountChange) {
+        smallWriteBytes += byteCountChange;
+    }
+
     void addUnparsedBytes(int byteCountChange) {
         unparsedBytes += byteCountChange;
     }
 
     boolean isPastUnparsedLimit() {
         return unparsedBytes >= UNPARSED_LIMIT_BYTES;
+    }
+
+    boolean isPastSmallWriteLimit() {
+        return smallWriteBytes >= SMALL_WRITE_LIMIT_BYTES;
     }
 
     boolean isPastSoftLimit() {

@@ -17,6 +17,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.net.security.Role;
 import io.netty.buffer.ByteBuf;
@@ -152,7 +153,9 @@ final class ServerConnection extends FramedConnection {
         if (!roles.contains(requiredRole)) {
             String message = "%s needs role=%s".formatted(request.getClass().getSimpleName(), requiredRole.getKey());
             writeResponse(requestId, new Failure(ErrorCode.UNAUTHORIZED, message));
-        } else if (server.isPastHardLimit() && !isLivenessSignal(request)) {
+        } else if (isSmallWrite(request)
+                ? server.isPastSmallWriteLimit()
+                : server.isPastHardLimit() && !isLivenessSignal(request)) {
             writeResponse(
                     requestId, new Failure(ErrorCode.OVERLOADED, config.name() + " has too many requests in progress"));
         } else {
@@ -179,18 +182,22 @@ final class ServerConnection extends FramedConnection {
     }
 
     private void dispatchRequest(long requestId, Request request, int chargedBytes) {
-        addInProgressBytes(chargedBytes);
+        addInProgressBytes(request, chargedBytes);
         PayloadCarrier.visitPayloads(request, Payload::retain);
         handler.handleRequest(request, response -> {
             PayloadCarrier.visitPayloads(request, Payload::release);
-            addInProgressBytes(-chargedBytes);
+            addInProgressBytes(request, -chargedBytes);
             writeResponse(requestId, response);
         });
     }
 
-    private void addInProgressBytes(int byteCountChange) {
-        inProgressByteCount += byteCountChange;
-        server.addUsedBytes(byteCountChange);
+    private void addInProgressBytes(Request request, int byteCountChange) {
+        if (isSmallWrite(request)) {
+            server.addSmallWriteBytes(byteCountChange);
+        } else {
+            inProgressByteCount += byteCountChange;
+            server.addUsedBytes(byteCountChange);
+        }
     }
 
     private void writeResponse(long requestId, Response response) {
@@ -251,6 +258,10 @@ final class ServerConnection extends FramedConnection {
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
             case SyncRequest _, LedgerRequest _, Request.MemberCall _, Request.GetInventory _ -> Role.PEER;
         };
+    }
+
+    private static boolean isSmallWrite(Request request) {
+        return request instanceof BlobRequest.Write write && write.getLane() == Lane.INTERACTIVE;
     }
 
     /** These are answered at once and in a few bytes. Refusing them would make healthy nodes look silent. */

@@ -331,6 +331,27 @@ class RpcTest {
     }
 
     @Test
+    void shedsSmallWritesThatPileUpAndAnswersTheReadsBehindThem() {
+        Endpoint server = fixture.startServer((request, responder) ->
+                (request instanceof Put ? holdingHandler : ECHO_HANDLER).handleRequest(request, responder));
+        Request put = new Put(1, DIGEST, new byte[Limits.MAX_INLINE_BYTES]);
+        int maxCount = (int) (RpcServer.SMALL_WRITE_LIMIT_BYTES / Limits.MAX_INLINE_BYTES);
+
+        for (int count = 0; count < maxCount; count++) {
+            var _ = fixture.sendRequest(fixture.transport, server, put, TIMEOUT);
+            assertThat(fixture.pingServer(server)).isEqualTo(Response.DONE);
+        }
+
+        assertFailure(fixture.callServer(fixture.transport, server, put), ErrorCode.OVERLOADED, "too many requests");
+        assertThat(heldResponders).hasSizeBetween(maxCount * 9 / 10, maxCount);
+        int heldCount = heldResponders.size();
+        fixture.serverLoop.execute(() -> heldResponders.remove().accept(Response.DONE));
+        waitUntil(() -> heldResponders.size() < heldCount);
+        var _ = fixture.sendRequest(fixture.transport, server, put, TIMEOUT);
+        waitUntil(() -> heldResponders.size() == heldCount);
+    }
+
+    @Test
     void reportsUncaughtExceptionsOfHandlersTasksAndOffloadedWork() {
         Runnable failingTask = () -> {
             throw new IllegalStateException("programmer error");

@@ -106,8 +106,12 @@ public final class Peer {
             if (trafficClass == TrafficClass.SMALL_READ) {
                 observeSmallRead(response, nowNanos - startNanos);
             }
-            observeResponse(response, nowNanos);
-            if (response instanceof Failure failure && failure.code() != ErrorCode.STALE_EPOCH) {
+            ErrorCode code = response instanceof Failure failure ? failure.code() : null;
+            // A node that refuses small writes does so in order to keep serving reads.
+            if (trafficClass != TrafficClass.SMALL_WRITE || code != ErrorCode.OVERLOADED) {
+                observeResponse(response, nowNanos);
+            }
+            if (code != null && code != ErrorCode.STALE_EPOCH) {
                 window.recordFailure(byteCount);
             } else {
                 window.recordResponse(byteCount, nowNanos - startNanos);
