@@ -31,6 +31,7 @@ enum LibC {
     FTRUNCATE("ftruncate"),
     FALLOCATE("fallocate"),
     POSIX_FADVISE("posix_fadvise"),
+    MADVISE("madvise"),
     STATX("statx");
 
     static final int EINVAL = 22;

@@ -15,10 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,8 @@ final class LinuxFile implements DiskFile {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
 
     /** Aligned buffers for direct writes. Few threads write at once, so these are fewer than one for each thread. */
-    private static final Deque<MemorySegment> IDLE_DIRECT_BUFFERS = new ConcurrentLinkedDeque<>();
+    private static final BufferPool DIRECT_BUFFERS =
+            new BufferPool(DIRECT_UNIT_BYTES, BLOCK_BYTES, TimeUnit.SECONDS.toNanos(3));
 
     /** One thread's native memory. */
     private static final class Scratch {
@@ -61,17 +60,26 @@ final class LinuxFile implements DiskFile {
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
 
-        private Thread owner = Thread.currentThread();
+        /** Null once the thread has ended and the buffer's pages have been discarded. */
+        private @Nullable Thread owner;
 
         static synchronized Scratch acquire() {
+            Scratch acquired = null;
             for (Scratch scratch : ALL) {
-                if (!scratch.owner.isAlive()) {
-                    scratch.owner = Thread.currentThread();
-                    return scratch;
+                if (scratch.owner != null && !scratch.owner.isAlive()) {
+                    scratch.owner = null;
+                    BufferPool.discardPages(scratch.buffer);
+                }
+                if (acquired == null && scratch.owner == null) {
+                    acquired = scratch;
                 }
             }
-            ALL.add(new Scratch());
-            return ALL.getLast();
+            if (acquired == null) {
+                acquired = new Scratch();
+                ALL.add(acquired);
+            }
+            acquired.owner = Thread.currentThread();
+            return acquired;
         }
 
         void setVector(int index, long address, int length) {
@@ -246,8 +254,7 @@ final class LinuxFile implements DiskFile {
 
     /** Writes whole blocks, and returns the position after them. */
     private long writeDirect(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
-        MemorySegment buffer = Objects.requireNonNullElseGet(
-                IDLE_DIRECT_BUFFERS.pollFirst(), () -> Arena.ofAuto().allocate(DIRECT_UNIT_BYTES, BLOCK_BYTES));
+        MemorySegment buffer = DIRECT_BUFFERS.acquireBuffer();
         for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
             int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
             cursor.copyNext(buffer, length);
@@ -257,7 +264,7 @@ final class LinuxFile implements DiskFile {
             int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITE.checkResult(result, path);
             writeFully(buffer.address() + writtenBytes, length - writtenBytes, next + writtenBytes);
         }
-        IDLE_DIRECT_BUFFERS.addFirst(buffer);
+        DIRECT_BUFFERS.releaseBuffer(buffer, System.nanoTime());
         return position + byteCount;
     }
 
