@@ -24,6 +24,7 @@ def get_time():
 
 class Kind(enum.StrEnum):
     WRITE = "write"
+    MISMATCHED_WRITE = "mismatched_write"
     READ = "read"
     FIND_MISSING = "find_missing"
     FINAL_READ = "final_read"

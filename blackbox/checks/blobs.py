@@ -5,6 +5,7 @@ from blackbox.events import NOT_FOUND, OK, WRONG_CONTENT, Kind
 
 MIN_COPY_COUNT = 2
 DATA_LOSS_FAULTS = ("wipe_node", "restore_node")
+LOAD_VIOLATION_FIELDS = ("wrong_ops", "lost_blobs", "under_replicated_blobs")
 
 
 def check_durability(record):
@@ -32,6 +33,12 @@ def check_no_false_saved(record):
             yield event, "a blob that was never written was reported as saved" if event.outcome == OK else None
 
 
+def check_mismatched_writes(record):
+    """A read that returns the mismatched body breaks `content`."""
+    for event in record.select(Kind.MISMATCHED_WRITE):
+        yield event, "a body that does not match its digest was acknowledged" if event.outcome == OK else None
+
+
 def check_two_copies(record):
     for event in record.select(Kind.LOCATE):
         lost_count = sum(fault.details["type"] in DATA_LOSS_FAULTS for fault in record.find_faults(event))
@@ -44,7 +51,7 @@ def check_two_copies(record):
 def check_load_answers(record):
     """The load generator's failed operations do not count, since it does not know of the faults."""
     for event in record.select(Kind.LOAD_RESULT):
-        counts = {name: event.details[name] for name in ("wrong_ops", "lost_blobs") if event.details[name]}
+        counts = {name: event.details[name] for name in LOAD_VIOLATION_FIELDS if event.details[name]}
         yield event, f"the load generator reported {counts}" if counts else None
 
 

@@ -76,6 +76,15 @@ def check_accepted_requests(record):
         yield event, None if is_kept else f"the history has the accepted request at the epochs {epochs}"
 
 
+def check_expected_epochs(record):
+    """An accepted request makes the next epoch, or none if it has nothing to change."""
+    for event in _find_accepted_requests(record).values():
+        expected_epoch, epoch = event.details["request"].get("expected_epoch"), event.details["answer"]["epoch"]
+        if expected_epoch is not None:
+            is_kept = epoch in (expected_epoch, expected_epoch + 1)
+            yield event, None if is_kept else f"a request with expected_epoch={expected_epoch} made epoch {epoch}"
+
+
 def check_idempotency(record):
     for attempts in _group_attempts(record).values():
         ids = [event.details["answer"]["id"] for event in attempts if event.details["answer"]["id"] is not None]

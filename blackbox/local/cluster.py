@@ -46,6 +46,12 @@ class LocalCluster:
         manifest = self._read_manifest()
         return [Endpoint(row["name"], row["admin_url"], manifest["admin_token"]) for row in manifest["ledger"]]
 
+    def get_member_address(self, name):
+        """Returns NAME=HOST:ADMIN_PORT:RPC_PORT:RAFT_PORT."""
+        row = self._get_process(name)
+        ports = [row[key].rpartition(":")[2] for key in ("rpc_address", "raft_address")]
+        return ":".join([f"{name}={row['admin_url'].removeprefix('http://')}", *ports])
+
     def get_admin_token(self):
         return self._read_manifest()["admin_token"]
 

@@ -9,6 +9,7 @@ import time
 
 from blackbox.events import OK
 from blackbox.local.damage import damage_all_copies, damage_two_copies
+from blackbox.local.members import replace_member
 from blackbox.workload.blobs import create_blob
 from blackbox.workload.operators import select_names
 
@@ -349,6 +350,7 @@ FAULT_WEIGHTS = {
     spawn_node: 2,
     replace_node: 1,
     replace_dead_node: 1,
+    replace_member: 2,
     interrupt_drain: 1,
     remove_last_copies: 1,
     restart_ledger_in_maintenance: 1,

@@ -5,12 +5,13 @@ import json
 import subprocess
 import time
 
+from blackbox.checks.blobs import LOAD_VIOLATION_FIELDS
 from blackbox.events import Kind, get_time
 
 # For the start of the JVM and the preload.
 PREPARATION_SECONDS = 30
 DEFAULT_WARMUP_SECONDS = 10
-RESULT_FIELDS = ("wrong_ops", "lost_blobs", "failed_ops", "offered_ops_per_s", "goodput_ops_per_s", "problems")
+RESULT_FIELDS = (*LOAD_VIOLATION_FIELDS, "failed_ops", "offered_ops_per_s", "goodput_ops_per_s", "problems")
 
 
 class Load:

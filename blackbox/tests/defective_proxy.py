@@ -7,6 +7,7 @@ import random
 import threading
 
 from blackbox.endpoint import Endpoint, Response
+from blackbox.events import OK
 from blackbox.workload.blobs import compute_digest
 
 FORWARDED_HEADERS = ("authorization", "epochstore-epoch", "idempotency-key", "range")
@@ -40,7 +41,8 @@ def answer_not_found(request, forward):
 
 def corrupt_content(request, forward):
     response = forward()
-    return dataclasses.replace(response, body=response.body[::-1]) if request.is_download() else response
+    has_content = request.is_download() and response.outcome == OK
+    return dataclasses.replace(response, body=response.body[::-1]) if has_content else response
 
 
 def report_all_as_saved(request, forward):

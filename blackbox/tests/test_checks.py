@@ -76,9 +76,13 @@ class CheckTest(unittest.TestCase):
     def test_unwritten_blob_is_not_saved(self):
         self.assert_distinguishes("no-false-saved", [create_event(Kind.FIND_MISSING, 2)], [WRITE], [])
 
-    def test_only_wrong_answers_and_lost_blobs_of_the_load_count(self):
-        counts = {"failed_ops": 1, "wrong_ops": 0, "lost_blobs": 0}
-        for name in ("wrong_ops", "lost_blobs"):
+    def test_mismatched_upload_is_refused(self):
+        kept, broken = ([create_event(Kind.MISMATCHED_WRITE, 0, outcome)] for outcome in ("DIGEST_MISMATCH", OK))
+        self.assert_distinguishes("mismatch-refused", [], kept, broken)
+
+    def test_failed_operations_of_the_load_do_not_count(self):
+        counts = {"failed_ops": 1, "wrong_ops": 0, "lost_blobs": 0, "under_replicated_blobs": 0}
+        for name in ("wrong_ops", "lost_blobs", "under_replicated_blobs"):
             kept, broken = ([create_event(Kind.LOAD_RESULT, 0, **(counts | {name: count}))] for count in (0, 1))
             self.assert_distinguishes("load-answers", [], kept, broken)
 
@@ -147,6 +151,10 @@ class CheckTest(unittest.TestCase):
         common = [create_decisions("drain", "resume"), create_operation(2, OK)]
         kept, broken = ([create_event(Kind.READ, 0, epoch=epoch)] for epoch in (1, 2))
         self.assert_distinguishes("accepted-in-history", common, kept, broken)
+
+    def test_request_applies_only_at_its_expected_epoch(self):
+        kept, broken = ([create_operation(0, OK, epoch=epoch, expected_epoch=4)] for epoch in (5, 6))
+        self.assert_distinguishes("expected-epoch", [], kept, broken)
 
     def test_repeat_returns_the_first_operation(self):
         kept, broken = ([create_operation(2, OK, operation_id=operation_id)] for operation_id in (1, 2))

@@ -80,6 +80,9 @@ class SeededDefectTest(ClusterTestCase):
     def test_false_saved(self):
         self.assert_detects("no-false-saved", node_defect=defective_proxy.report_all_as_saved)
 
+    def test_unverified_upload(self):
+        self.assert_detects("mismatch-refused", node_defect=defective_proxy.acknowledge_without_storing)
+
     def test_old_epoch(self):
         self.assert_detects("monotonic-epochs", node_defect=defective_proxy.replay_old_epoch)
 
@@ -119,6 +122,7 @@ class SeededDefectTest(ClusterTestCase):
             client.write_blob(create_blob(BLOB_SIZE), stamp=1)
             client.read_blob(blob)
             client.find_missing(blob)
+            client.write_mismatched_blob()
         for member, operation_type in zip(recorder.admin.members, ("drain", "resume")):
             recorder.admin.submit_operation(member, operation_type, ["node-1"])
 

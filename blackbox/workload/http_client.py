@@ -56,6 +56,16 @@ class HttpClient:
             list(executor.map(read_repeatedly, [write] * CONCURRENT_READER_COUNT))
             write.result()
 
+    def write_mismatched_blob(self):
+        """Uploads under the digest of a blob that differs in one byte, and then asks for that digest."""
+        blob = random.choices((create_blob, create_large_blob), (9, 1))[0]()
+        content = bytearray(blob.generate_content())
+        content[random.randrange(blob.size)] ^= 1
+        start = get_time()
+        response = self.endpoint.send_request("PUT", f"/cas/{blob.digest}", bytes(content))
+        self._record(Kind.MISMATCHED_WRITE, start, blob, response, response.outcome)
+        self.read_blob(blob)
+
     def write_blob(self, blob, is_duplicate=False, stamp=None):
         content = blob.generate_content()
         # http.client sends an iterator with the chunked transfer coding.

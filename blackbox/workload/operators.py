@@ -33,6 +33,7 @@ class Operator:
             self._retire_node: 1,
             self._cancel_operation: 2,
             self._drain_and_cancel: 1,
+            self._drain_at_epoch: 1,
             self._send_unsafe_request: 2,
             self._repeat_last_request: 2,
         }
@@ -50,6 +51,11 @@ class Operator:
 
     def _resume_nodes(self):
         self._submit("resume", self._choose_names(2, *OUT_OF_SERVICE_STATES))
+
+    def _drain_at_epoch(self):
+        """Expects the last epoch that this operator saw, or an earlier one."""
+        expected_epoch = self._cluster["epoch"] - random.randint(0, 1)
+        self._submit("drain", self._choose_names(1, "ACTIVE"), expected_epoch=expected_epoch)
 
     def _add_nodes(self):
         self._submit("add", self._choose_names(2, "PENDING"))

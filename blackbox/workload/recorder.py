@@ -48,7 +48,7 @@ class Recorder:
         self._client_locks = []
         for member in members:
             self._start_loop(functools.partial(self._observe_member, member), OBSERVATION_INTERVAL_SECONDS)
-        for action in (HttpClient.transfer_large_blobs, HttpClient.read_during_write):
+        for action in (HttpClient.transfer_large_blobs, HttpClient.read_during_write, HttpClient.write_mismatched_blob):
             interval_seconds = SPECIAL_REQUEST_INTERVAL_FACTOR * request_interval_seconds
             self._start_loop(functools.partial(self._run_on_any_client, action), interval_seconds)
 
