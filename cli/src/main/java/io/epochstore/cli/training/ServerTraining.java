@@ -7,6 +7,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.launcher.PrivateFiles;
 import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.launcher.admin.AdminException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ import java.util.List;
  * of them. See {@code journal/jvm-options.md}.
  */
 public final class ServerTraining {
-    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
     private static final List<String> NODE_NAMES = List.of("node-1", "node-2", "node-3", "node-4", "node-5");
     private static final int INITIAL_NODE_COUNT = 4;
 
@@ -69,11 +70,18 @@ public final class ServerTraining {
         runOperation(admin, OperationType.RETIRE, "node-4");
     }
 
-    /** Repeats a request that fails while the ledger elects a leader. */
+    /** Repeats a request that fails during an election, or is refused because a busy node has missed the probe. */
     private static void runOperation(AdminClient admin, OperationType type, String nodeName) {
         admin.waitUntil(type + " of " + nodeName, STEP_TIMEOUT, () -> {
-            admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
-            return true;
+            try {
+                admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
+                return true;
+            } catch (AdminException e) {
+                if (e.isRefusal()) {
+                    return false;
+                }
+                throw e;
+            }
         });
     }
 }
