@@ -61,7 +61,10 @@ The node's cache of 32 MiB fills slowly under this load, so the soak fills it fi
 
 ## What still rises
 
-- **The index**, by about 60 bytes a blob, and Netty's buffer pools, in steps up to their peak use.
+- **The index**, by about 60 bytes a blob. It reuses freed pages but never returns them, so it stays at its peak. In the soak a
+  node holds twice its share while the other node of its rack is away, and the first such peak in a while added 5 MiB.
+- **Netty's buffer pools** and malloc's free lists, in steps up to their peak use.
+- **`ExpectedBlobs`**, by about 100 bytes for each large upload, until it has 4,096 entries.
 - **Disk overhead and descriptors**, with the stored data: record headers, garbage below the compaction threshold, and open
   segments.
 - **The ledger's history**, until it has 4,096 entries.
@@ -72,3 +75,19 @@ The node's cache of 32 MiB fills slowly under this load, so the soak fills it fi
 45.3, 46.1 and 49.7 MiB, against an allowance of 2. The filler objects above may explain that, but the fully compacted samples also rose by
 2.5 MiB. The nodes' resident memory rose by 3.5 to 6.4 MiB in the last third, with 266,428 blobs stored by the end. The hour has not
 been repeated with the corrected sampler.
+
+## What had grown
+
+A run of 45 minutes at `2f2cb13` took a class histogram every 3 minutes, heap dumps, and malloc's and the JVM's native totals. Builds,
+tests and a second soak shared its 6 CPUs, most heavily in its last third. No answer was wrong and no operation failed. The node's live
+heap had medians of 44.6, 45.2 and 45.1 MiB, but **one node failed the resident gauge**, with a rise of 10.4 MiB against an allowance of 8.
+
+| Gauge | Cause | Evidence | Change |
+|---|---|---|---|
+| A node's live heap | The unsealed segment's summary, in a buffer that doubled up to 8 MiB and was dropped at the seal | The only large array that differed between two dumps. Apart from it, no class grew by over 50 KiB in 36 minutes | Pages of 6 KiB |
+| A member's live heap | Ratis's objects for each entry of the open segment | A sawtooth of up to 4 MiB, with a period of about 20 rounds | Segments of 128 KiB. It then stayed between 14.2 and 14.8 MiB from round 6 to 20 |
+| Resident memory | Native buffers at their peak number: 2 MiB for each concurrent direct write, and up to 1 MiB for each thread | 6.5 MiB more on the failing node within 12 minutes | `madvise` returns the pages of a buffer that has been idle for 3 s, or whose thread has ended |
+| None; found by reading | `BlobFetcher` kept a time for every node that had ever failed a transfer | | It forgets the nodes that leave the map. There is no test |
+
+The first guess, a collection that grows with epochs, was wrong. Freeing the buffers was not tried, since glibc would keep the memory.
+Returning the index's free pages was not tried either: they have 2 KiB and lie between those of other partitions, so it would take compaction.
