@@ -84,7 +84,6 @@ public final class ServerOptions {
                     .setPartitionCount(Objects.requireNonNullElse(partitionCount, scaledPartitionCount))
                     .setCpuList(cpuList == null ? null : CpuAffinity.formatCpuList(CpuAffinity.parseCpuList(cpuList)))
                     .setHeapSize(heapSize)
-                    .setAttached(true)
                     .setTlsEnabled(isTlsEnabled);
             shape.settings().forEach(options::putSetting);
             settings.forEach(options::putSetting);
