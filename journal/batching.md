@@ -23,7 +23,7 @@ with raised priority. One run each, so differences under 10% are within the nois
 
 `BatchPacer` waits 500 µs for each item of the last batch after the first, and at most 4 ms. A sequential writer never
 waits, and 48 waiting writes start at once. Commit threads went from about 2 cores to about 1; that comparison is across
-runs with different events, and the pacer was not timed alone.
+runs with different events, and own-gains.md has the pacers alone.
 
 The guess was that longer ticks would cut the system calls in proportion. They did not: with 500 ticks a second, a
 connection still carried 610 packets to the node and 860 back, because of acknowledgments and the second round of absent

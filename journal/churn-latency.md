@@ -72,7 +72,7 @@ Three more changes were measured only by their share of a profile, in runs that 
 |---|---|
 | A generated class for each record's codec | Decoding 0.35; 0.29. It also ends the compiling of method handles on the loop at the first drain |
 | Index tables grow by 512 entries a step, not 16 | Appending to the index 0.34; 0.21 |
-| At most 1,024 third copies for a silent node; histograms without exceptions | Not measured |
+| At most 1,024 third copies for a silent node; histograms without exceptions | No gain (own-gains.md) |
 
 ## Runs at 450,000 ops/s
 
@@ -95,8 +95,8 @@ servers in one scheduling group, so that a compiler's low priority counts across
 | Pinned, one group, 12 instances | Slow disk | 22; 836 | 10; 21 |
 
 The disk was still fast at the drain, so the last column compares the options. Eager compiling gained nothing, and is experimental, so
-it is off. Pinning took the drain's PUT p99 from 26 to 18 ms, and the benchmark now does it. One group is on too, but its own gain is
-within the noise here: it should matter when a server restarts, and the slow disk hid those seconds.
+it is off. Pinning took the drain's PUT p99 from 26 to 18 ms, and the benchmark now does it. One group was expected to matter when a server
+restarts. Timed alone it did not, and it is removed (own-gains.md).
 
 ## Result
 

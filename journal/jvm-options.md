@@ -28,6 +28,6 @@ polls (batching.md). One run each. The host took up to 11% of the CPU time in so
   mean pause on the quiet machine went from 3.8 to 2.3 ms. ZGC and the parallel collector were not tried on servers.
 - **Compiler threads.** There are two, at nice 10, with less inlining. Low priority, smaller waves (repair-pacing.md),
   paced polls and 8 instances together took the drain's spike from 118 to 36 ms on the busy machine. Nice 19 could starve the compiler of a process
-  whose loop is busy interpreting. Less inlining was not timed alone.
+  whose loop is busy interpreting. own-gains.md has the priority, the cache and the inlining alone; the depth is the default again.
 
 A local cluster with a given heap size drops the pre-touching, so that many idle nodes fit on one machine.

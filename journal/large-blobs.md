@@ -48,7 +48,7 @@ the reads of a drain. Small blobs stay buffered, because they are often read rig
   and 2,862 to 3,183 and 3,273 on a busy machine (two runs each).
 - Transparent huge pages for the heap gave 3,352 and 2,983 in the same series, which is within the noise.
 - A one-chunk read is no longer copied into a second array, the three uploads share the chunks that they read, and one hash task
-  takes up to three chunks. Their own gains were not measured.
+  takes up to three chunks. Their own gains were not measured, and later code replaced them (own-gains.md).
 
 ## Against the `baseline` tag
 
@@ -116,7 +116,7 @@ In the same profile the read threads were busy, although no client read: sync wa
 A node now leaves a blob
 alone for 2 s after it has asked a client for the content. **That showed no gain** on a saturated disk: 10.4, 9.5 and 12.1 ms
 for a PUT without it, and 10.4, 9.8 and 11.2 with it. The bytes that it saves were not counted. It stays, since it extends to medium blobs
-what chunked uploads already had.
+what chunked uploads already had. With the disk at its high rate, it later showed about 6% (own-gains.md).
 
 In a profile at 10.8 ms for a PUT on the disk, SHA-256 took 2.0 ms, the sockets' copy 1.0, the copies in user space 0.7 and the
 CRC32C 0.5. These 4.2 ms are already about half of Ceph's whole cost. The JVM, mostly its compiler, took 1.8, and the interpreter 0.7:

@@ -26,7 +26,7 @@ as it was before. Small waves also give a new, cold node its share of the reques
 
 The floor rises by 2.5 MiB/s for each second of backlog, up to 96 MiB/s. A fixed floor cannot be both: an added node must
 average 40 MB/s to finish in time at 450,000 ops/s, and ten nodes that start at that rate break the latency limit.
-Pulls that follow a new map wait a random time of up to 100 ms. The linear floor and this delay were not timed alone.
+Pulls that follow a new map wait a random time of up to 100 ms. own-gains.md has the floor, this delay and the adaptive waves alone.
 
 The cost is time. The drain took 6.5 s with large waves and takes about 40 s now, partly because it is still running when a
 node is killed and then waits for that node. A second copy is restored at the full budget, and so is everything on a node

@@ -1,0 +1,66 @@
+# Changes that were timed alone afterwards
+
+## Problem
+
+Several changes for speed had been measured only in groups, or not at all. Here each is taken out of the finished code by itself, on
+32-vCPU guests without other work. Each cell has three runs, in alternation with the other rows.
+
+## Under a short churn
+
+The mix of `churn.json` at 315,000 ops/s for 13 s, on 16 cores, with a pause, a drain, three additions, a kill and a restart. No operation
+failed. The runs ended without waiting for the drain. Rows that change nothing show the noise: about 2% of the CPU, 1 ms for GET and 4 ms for PUT.
+
+| Variant | Node CPU (s) | Worst GET p99 (ms) | Worst PUT p99 (ms) | The change's own gain |
+|---|---|---|---|---|
+| Unchanged | 142.0\*; 141.6; 142.5 | 16.9\*; 5.4; 5.6 | 33.3\*; 14.8; 15.4 | |
+| No pacing of syncs | 151.4; 152.7; 154.6 | 5.6; 51.2; 17.4 | 16.6; 57.3; 22.7 | 7% of the CPU, 8% of the disk's bytes, and two spikes during the pause |
+| No pacing of probes | 146.7; 148.5; 148.5 | 5.7; 6.2; 5.9 | 16.1; 18.7; 20.7 | 4% of the CPU, and 22% of the ledger's |
+| No ahead-of-time cache | 156.9; 155.7; 155.4 | 8.9; 8.8; 7.3 | 26.6; 25.7; 20.9 | 9% of the CPU, 3 ms and 10 ms |
+| Compilers at normal priority | 140.1; 136.4; 143.9 | 8.0; 10.0; 10.6 | 24.2; 32.5; 29.2 | 4 ms and 14 ms |
+| The repair floor starts at 40 MiB/s | 145.7; 149.7; 153.1 | 7.9; 8.8; 9.9 | 20.7; 21.4; 23.0 | 3 ms and 6 ms, for a slower repair |
+| No random delay of pulls | 143.1; 146.1; 144.6 | 6.0; 6.6; 6.3 | 17.0; 18.4; 17.4 | Small. At the drain, GET p99 was 10 to 12 ms instead of 7 to 9 |
+| Codecs from method handles | 149.2; 145.1; 145.3 | 6.6; 6.9; 6.3 | 17.2; 18.3; 17.9 | 2% of the CPU and 1 ms: at the edge of the noise, in all three runs |
+| A rehash step of 16 | 148.9; 146.0; 144.8 | 6.5; 6.1; 6.0 | 17.7; 19.7; 15.2 | 2% of the CPU: the same |
+| Packed histograms | 148.6\*; 142.3; 144.1 | 7.8\*; 5.8; 5.5 | 21.2\*; 15.7; 14.8 | None. The plain class is no more code, and stays |
+| 4,096 third copies for a silent node | 143.6; 141.6; 144.7 | 5.8; 5.2; 5.9 | 18.8; 14.4; 20.2 | None. The limit is needed anyway, and the lower one holds less memory |
+| 256 malloc arenas | 148.5; 143.0; 142.4 | 6.6; 5.9; 5.9 | 17.7; 15.9; 18.0 | No gain and no cost. It bounds memory (soak.md) |
+| A scheduling group for each server | 143.4; 145.8; 146.8 | 5.3; 5.5; 5.6 | 15.7; 16.6; 19.2 | None. **The single group is removed** |
+| An inlining depth of 15 | 148.1\*; 142.1; 139.3 | 6.9\*; 5.9; 5.5 | 18.9\*; 15.9; 16.5 | None. **The depth of 6 is removed**; see below |
+
+\* The host withheld 0.9 to 2.7 CPUs. In the other runs it was 0.3 or less.
+
+## In microbenchmarks
+
+| Change | Measure | With it | Without |
+|---|---|---|---|
+| The client's hashing queue | 2 GiB download from memory (MB/s) | 1,344; 1,276; 1,299 | 1,010; 993; 967 |
+| Adaptive waves | Idle drain among 10 nodes (MB/s) | 838; 805; 807 | 230; 219; 240 |
+| Not fetching an expected blob | 1 MiB PUT/s | 700; 647; 731 | 663; 648; 684 |
+| The same, on another guest | | 801; 829; 795 | 737; 761; 742 |
+| 4 malloc arenas | 1 MiB PUT/s | 700; 647; 731 | 539; 605; 725 |
+| The same, on another guest | | 801; 829; 795 | 688; 786; 676 |
+
+On the second guest the variants always ran in the same order, so a filling write cache may account for some of the difference.
+
+## Existence checks
+
+They had fallen from 7.2 to 4.9 million digests a second. The first suspect, the generator's new collector, was innocent: a commit from before
+it was as slow (5.0, 5.7 and 5.1 million). The six nodes' loops were saturated, and three quarters of their samples were in the index. The compiler's log showed why:
+a depth of 6 ends inside the JDK's accessors of a memory segment, so each word of the index cost several calls.
+
+| Servers' options | Million digests/s |
+|---|---|
+| Less inlining, as before | 4.9; 5.8; 5.5 |
+| Commands to inline those accessors | 6.0; 5.8; 5.5 |
+| The default depth, with the smaller size limits (chosen) | 6.5; 7.4; 6.4 |
+| All defaults, which compile for longer (churn-latency.md) | 7.2; 6.6; 7.4 |
+
+Reading the index's first slabs as plain arrays, so that a segment access sees only one kind of memory, gained nothing in a test of lookups alone.
+
+## Not isolated
+
+- **The second copy of a one-chunk read, and uploads that share their chunks.** Payloads and socket threads have since replaced that code, so there
+  is no version that lacks only these. The hashing queue replaced the tasks of three chunks, which are its "without" above.
+- **The nodes' use of the hashing queue.** It now takes payloads, and the old code took arrays. Uploads are limited by the writers, and the client's
+  queue did not change their rate: 709 to 805 MB/s with it, and 718 to 740 without.
+- **The first changes for 1,000 nodes** (scale.md) need that many nodes for each run, and were not repeated.
