@@ -59,7 +59,7 @@ The last row writes 1,900 MB/s, which is the disk's limit. Three more variants h
 
 Small blobs stay buffered. Direct I/O gains only until a machine has used its memory once, and it always costs the readers of recent
 blobs: under the short churn of own-gains.md, the nodes used 12% more CPU, and the worst GET p99 was 7.0 to 7.9 ms instead of 5.5.
-Commit `DIRECT` has that variant. Benchmarks now touch the guest's memory first, for every store, and docs/performance.md reports the rate
+Commit `cdb73e5` has that variant. Benchmarks now touch the guest's memory first, for every store, and docs/performance.md reports the rate
 on a new guest too.
 
 The disk's share of churn goodput cannot be cut here either. At 450,000 ops/s, the three copies of the new blobs alone are 380 MB/s of

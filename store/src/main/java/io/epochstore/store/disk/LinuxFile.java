@@ -237,7 +237,7 @@ final class LinuxFile implements DiskFile {
         for (Payload part : parts) {
             largeBytes += part.getLength() >= MIN_DIRECT_PART_BYTES ? part.getLength() : 0;
         }
-        return totalBytes > 64 << 10;
+        return largeBytes > totalBytes / 8 * 7 && largeBytes > 0;
     }
 
     /** Returns false if the file system has no direct I/O. */
