@@ -91,3 +91,8 @@ heap had medians of 44.6, 45.2 and 45.1 MiB, but **one node failed the resident 
 
 The first guess, a collection that grows with epochs, was wrong. Freeing the buffers was not tried, since glibc would keep the memory.
 Returning the index's free pages was not tried either: they have 2 KiB and lie between those of other partitions, so it would take compaction.
+
+With these changes, a run of 42 minutes on 4 CPUs passed: 44 rounds, 3,097 epochs and 885,130 operations, none wrong or failed. From the
+second third to the last, the live heap rose by 0.4 MiB on the node and 0.2 on the member, and the nodes' resident memory by 5.6, 2.6 and
+4.3 MiB. Most of the largest rise was one step of malloc's arenas without a rise of the buffers, which fits a peak of the index. That step
+grows with the stored blobs, so a longer run comes closer to the allowance.
