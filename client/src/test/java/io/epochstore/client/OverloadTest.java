@@ -8,6 +8,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ class OverloadTest {
 
     @Test
     void sendsEachCopyOnceFromABacklogThatOutlastsTheRequestTimeout() {
-        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
 
         startWrites(4 * REQUESTS_PER_SECOND);
         cluster.waitUntilIdle();
@@ -44,7 +45,7 @@ class OverloadTest {
 
     @Test
     void savesAtTheNodesRateUnderTwiceThatLoadAndThenRecovers() {
-        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
         offerLoad(2 * REQUESTS_PER_SECOND, 12, _ -> startWrites(1));
 
         offerLoad(2 * REQUESTS_PER_SECOND, 5, _ -> startWrites(1));
@@ -63,7 +64,7 @@ class OverloadTest {
                 .mapToObj(seed -> cluster.storeBlob(createContent(seed, 16), 1, 2, 3))
                 .toList();
         IntConsumer startRead = index -> cluster.client.get(digests.get(index % digests.size()), results::add);
-        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
         offerLoad(2 * capacity, 12, startRead);
 
         offerLoad(2 * capacity, 5, startRead);
@@ -77,7 +78,7 @@ class OverloadTest {
         byte[] content = createContent(1, Limits.CHUNK_BYTES / 4);
         Digest digest = cluster.storeBlob(content, 1, 2, 3);
         int readCount = 1500;
-        cluster.limitRequestRate(150);
+        cluster.limitRequestRate(150, 1, 2, 3);
 
         for (int index = 0; index < readCount; index++) {
             cluster.client.getRange(digest, 0, content.length - 1, result -> results.add(result.getClass()));
@@ -86,6 +87,19 @@ class OverloadTest {
 
         assertThat(results).hasSize(readCount).containsOnly(GetResult.Found.class);
         assertThat(cluster.countRequests(Read.class)).isLessThan(readCount * 5L / 4);
+    }
+
+    @Test
+    void checksExistenceWithoutRewritingBlobsThatSlowNodesHold() {
+        Digest digest = cluster.storeBlob(createContent(-1, 16), 1, 2, 3);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 2, 3);
+        startWrites(REQUESTS_PER_SECOND / 2);
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(new ExistenceResult.Checked(List.of(), List.of()));
+
+        assertThat(cluster.lastLatency).isGreaterThan(Duration.ofMillis(400));
+        assertThat(cluster.countRequests(ReadInline.class)).isZero();
     }
 
     @Test
@@ -107,7 +121,7 @@ class OverloadTest {
 
     @Test
     void savesABacklogThroughFrequentEpochs() {
-        cluster.limitRequestRate(REQUESTS_PER_SECOND);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
         startWrites(2 * REQUESTS_PER_SECOND);
 
         for (int count = 0; count < 6; count++) {

@@ -104,12 +104,13 @@ final class ScriptedCluster {
         }
     }
 
-    /** Has every node handle its requests in order and at this rate, also those that the client has given up on. */
-    void limitRequestRate(int requestsPerSecond) {
+    /** Has these nodes handle their requests in order and at this rate, also those that the client has given up on. */
+    void limitRequestRate(int requestsPerSecond, int... nodeIds) {
         long serviceNanos = Duration.ofSeconds(1).toNanos() / requestsPerSecond;
-        for (ScriptedReplica replica : replicas) {
+        for (int nodeId : nodeIds) {
+            ScriptedReplica replica = getReplica(nodeId);
             long[] idleNanos = {0};
-            transports.get(replica.nodeId - 1).setRequestHandler((request, responder) -> {
+            transports.get(nodeId - 1).setRequestHandler((request, responder) -> {
                 idleNanos[0] = Math.max(idleNanos[0], scheduler.readNanos()) + serviceNanos;
                 scheduler.schedule(
                         idleNanos[0] - scheduler.readNanos(), () -> replica.handleRequest(request, responder));
