@@ -41,6 +41,7 @@ final class Supervisor {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> LOG.error("uncaught exception in thread={}", thread.getName(), error));
         Runtime.getRuntime().addShutdownHook(new Thread(this::closeServers, "shutdown"));
+        CompilerPriority.scheduleLowering();
         List<Thread> threads = startersByName.entrySet().stream()
                 .map(entry -> Thread.ofPlatform()
                         .name(entry.getKey())
