@@ -132,3 +132,26 @@ This breaks no promise, but it is the main finding. The causes were not examined
 - `cluster start --heap 384MiB` fails with the JVM's own error. The option takes `384m`, while other sizes take `MiB`.
 - The manual gives neither the Java packages of `EpochstoreClient` and `Digest`, nor `Digest.parse`, nor the field names of
   `cluster.json`, nor the list of history entry types.
+
+## The check of 0ddd084
+
+Added to the checker: `mismatch-refused`, `expected-epoch`, the load's under-replicated blobs, and `replace_member`. No check was loosened.
+`docs/black-box-check.md` has the hardware and the totals.
+
+| Seed | Where | Added load, ops/s | Faults and operators | Goodput | Broken |
+|---|---|---|---|---|---|
+| 7302 | Separate machines, 4ec76e8 | 300,000, 11% PUTs | One node off, one isolated, all off. The last failure came 22 s after the third | 96.8% | Two 8 GiB disks filled in the last seconds, since their rack had only 2 nodes: one `NO_SPACE` write, and 182,386 blobs with 2 copies |
+| 7304 | The same | 750,000, 2% PUTs | The same three; 14 s. 62,000 operations failed before the first fault, with a generator 1 s behind | 97.0% | |
+| 7316 | Separate machines, 4 racks | 375,000, 11% | The same three | 95.8% | |
+| 7318 | The same | 825,000, 2% | The same three | 96.1% | |
+| 7340 | The same | 675,000, 2% | 12 faults; one operator who waits for each operation | 96.6% | |
+| 7341 | The same | 675,000, 2% | 10 faults, clock skew, random operators | 90.1% | |
+| 7342 | The same | 375,000, 11% | 4 power losses, clock skew, random operators | 84.5% | |
+| 7343 | The same | 375,000, 11% | No fault, to find whether the operators alone explain the previous run's overload. They cause one too | 94.9% | |
+| 7321 | One machine | 340,000, 2% | 20 faults | 99.6% | 1 write, 1 s after `kill_several` |
+| 7332 | The same | The same | 17 faults | 77.6% | 3 writes, 2.5 to 9.8 s after `kill_cluster` |
+| 7333, 7334 | The same | The same | 18 and 15 faults | 90.4%, 90.8% | 1 write each, within 1 s after `kill_cluster` |
+| 7326 | The same | The same | 7 faults, of which the first 4 were named | 83.8% | 3 reads and 1 write, 2.6 to 4 s after `kill_cluster`, with one node killed again |
+| 7322 to 7325, 7331, 7335 | The same | The same | 130 faults, no `kill_cluster` | 95.4 to 100% | |
+
+The cause of the timeouts was not isolated. Eleven newly started JVMs shared 5 cores, on a host with a load average of 50 to 85.
