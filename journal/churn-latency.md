@@ -103,3 +103,8 @@ restarts. Timed alone it did not, and it is removed (own-gains.md).
 At `dd3fe61`, 315,000 ops/s passed in two of three runs, in alternation with `baseline`, which collapsed in all three. The third run
 was correct, with a PUT p99 of 203 ms and a slower disk. One run at 450,000 ops/s, while the host withheld about 2 CPUs, was correct with
 26 and 65 ms.
+
+At `0ddd084`, the guest's memory was touched first (small-writes.md), and the runs recorded the disk. 315,000 ops/s passed in two of three, and the
+host withheld 3.4 CPUs in the other. 382,500 passed once, and 450,000 never: each of its runs had seconds in which a disk write took 8 to 44 ms
+instead of 0.3. In two runs without stolen time, at 382,500 and 450,000, the slow seconds were between 29 and 34, around the kill of the ledger's leader.
+The disk was slower then too, and the two causes were not separated. docs/performance.md has all runs.
