@@ -47,7 +47,7 @@ shared, with the data on a tmpfs, and each was made once.
 | A pool thread's native buffers were left to the collector, and idle threads end after 3 s | 100 successive threads that each wrote 200 KiB kept 82 MB | A new thread takes over the buffers of one that has ended |
 | The soak hid that: its heap sample ran a full collection on every node after each round | | Only one node's heap is sampled |
 | After the first change, every thread came to own a 2 MiB buffer for direct writes | With large blobs in the soak, the JVM's native buffers took 35 to 43 MiB after 15 minutes | The threads share these. 18 MiB after 13 minutes |
-| Each of about 45 malloc arenas kept up to 2 MiB of freed buffers | 9 MB free and constant with small blobs, but 32 to 40 MB with large ones | `MALLOC_ARENA_MAX=4`. After 7 rounds the three nodes had 342 to 347 MiB, against 352 to 362. Its effect on speed was not measured |
+| Each of about 45 malloc arenas kept up to 2 MiB of freed buffers | 9 MB free and constant with small blobs, but 32 to 40 MB with large ones | `MALLOC_ARENA_MAX=4`. After 7 rounds the three nodes had 342 to 347 MiB, against 352 to 362. [own-gains.md](own-gains.md) has its effect on speed |
 | Ratis keeps the open log segment on the heap, and 4 MiB of small entries take hours to fill | 2,740 entries after 6 minutes | Segments of 512 KiB. The member's heap medians were then 15.5, 17.9 and 16.9 MiB over 37 minutes |
 
 `-XX:TrimNativeHeapInterval` was rejected: one trim returned only 4 to 9 MiB. The first guess, arenas alone, was wrong for the
@@ -73,8 +73,8 @@ The node's cache of 32 MiB fills slowly under this load, so the soak fills it fi
 
 63 rounds and 4,724 epochs, with 1.32 million operations, none wrong or failed. **It failed one gauge**: the node's live heap had medians of
 45.3, 46.1 and 49.7 MiB, against an allowance of 2. The filler objects above may explain that, but the fully compacted samples also rose by
-2.5 MiB. The nodes' resident memory rose by 3.5 to 6.4 MiB in the last third, with 266,428 blobs stored by the end. The hour has not
-been repeated with the corrected sampler.
+2.5 MiB. The nodes' resident memory rose by 3.5 to 6.4 MiB in the last third, with 266,428 blobs stored by the end. The hour was not
+repeated on that commit.
 
 ## What had grown
 
@@ -96,3 +96,19 @@ With these changes, a run of 42 minutes on 4 CPUs passed: 44 rounds, 3,097 epoch
 second third to the last, the live heap rose by 0.4 MiB on the node and 0.2 on the member, and the nodes' resident memory by 5.6, 2.6 and
 4.3 MiB. Most of the largest rise was one step of malloc's arenas without a rise of the buffers, which fits a peak of the index. That step
 grows with the stored blobs, so a longer run comes closer to the allowance.
+
+## The hour at `0ddd084`
+
+It passed at its first attempt, on 6 CPUs of its own: 65 rounds, 4,988 epochs, 273,996 saved blobs and 1,359,425 operations, none wrong or
+failed, and the longest of 252 ms. No partition was unsettled after a round.
+
+| Medians by third | Node 1 | Ledger member |
+|---|---|---|
+| Live heap, MiB | 44.5, 45.1, 45.5 | 14.6, 14.9, 15.0 |
+| Resident anonymous memory, MiB | 337, 341, 345 | 344, 344, 344 |
+| File descriptors | 134, 139, 136 | 135, 134, 134 |
+| Threads | 45, 45, 45 | 41, 40, 40 |
+| Reclaimable space, MiB | 6.8, 10.7, 11.7 | |
+
+The two other nodes' resident memory rose by 1.0 and 3.6 MiB in the last third. About 90,000 blobs were added in each third, so the index
+explains at least 2 MiB of that.
