@@ -51,7 +51,7 @@ final class Balancer {
         for (int partition = 0; partition < partitionCount; partition++) {
             isSpreading |= spreadPartition(partition);
         }
-        if (isSpreading || Arrays.stream(nodeIds).allMatch(layout::isBalanced)) {
+        if (isSpreading || Arrays.stream(nodeIds).allMatch(this::isBalanced)) {
             return;
         }
         balanceLoads(partitionCount, this::movesTowardBothTargets);
@@ -59,6 +59,13 @@ final class Balancer {
         if (plan.isEmpty() && IntStream.range(0, partitionCount).allMatch(this::isMovable)) {
             balanceLoads(partitionCount, this::staysWithinTolerances);
         }
+    }
+
+    /** A full node has no tolerance above its target, since its partitions save new blobs with only 2 copies. */
+    private boolean isBalanced(int nodeId) {
+        return layout.isBalanced(nodeId)
+                && !(layout.getSurplus(nodeId) > 0
+                        && layout.getObservation().getNode(nodeId).isFull());
     }
 
     private boolean movesTowardBothTargets(int donorId, int receiverId) {
@@ -137,11 +144,11 @@ final class Balancer {
 
     /** Returns the most overloaded node whose slot would bring it or the receiver closer to the tolerance. */
     private int selectDonor(Receiver receiver, PairFilter filter) {
-        boolean isReceiverBalanced = layout.isBalanced(receiver.nodeId);
+        boolean isReceiverBalanced = isBalanced(receiver.nodeId);
         int bestId = NO_NODE;
         for (int nodeId : nodeIds) {
             if (filter.permitsMove(nodeId, receiver.nodeId)
-                    && !(isReceiverBalanced && layout.isBalanced(nodeId))
+                    && !(isReceiverBalanced && isBalanced(nodeId))
                     && !receiver.unsuitableDonorIds.get(nodeId)
                     && (bestId == NO_NODE || getRelativeSurplus(nodeId) > getRelativeSurplus(bestId))) {
                 bestId = nodeId;

@@ -167,6 +167,18 @@ class PlannerTest {
         assertThat(fixture.freeBytesByName.keySet()).allMatch(name -> fixture.getLoad(name) < 100);
     }
 
+    /** Its target is a fraction of a partition. The last one is within the tolerance, but would get only 2 copies. */
+    @Test
+    void takesTheLastPartitionFromANodeThatStaysFull() {
+        LedgerFixture fixture = LedgerFixture.createCluster(3, 3);
+        String fullName = fixture.getMemberName(0, 0);
+        fixture.freeBytesByName.put(fullName, 0L);
+
+        fixture.addNodes(fixture.registerNodes(3, 3));
+
+        assertThat(fixture.getLoad(fullName)).isZero();
+    }
+
     /** The node never reports, as if it lacked a blob of each partition and had no space for it. */
     @Test
     void addedNodesRelieveAFullNodeWhosePartitionsCannotSettle() {
