@@ -77,3 +77,10 @@ adapter's lock in our handlers would deadlock, because a handler waits for the e
 
 Not closed: an election thread that stalls between two adjacent statements for a whole further election, which the same
 member wins, would then raise the term of a leader. Only the upstream fix removes that.
+
+## A full node kept its last partition
+
+`FullDiskTest` timed out once while it waited for third copies, and a diagnostic copy of it showed the cause in its fourth repetition: each
+full node still had one partition. A disk that another program has filled has a target of a fraction of a partition, so the last one was within
+the balance tolerance. It usually left anyway, because it was unsettled at that moment. Its new blobs had 2 copies for good, which `NODE_FULL`
+reported. A full node now has no tolerance above its target. The test is unchanged, and `PlannerTest` has the case.
