@@ -155,3 +155,38 @@ Added to the checker: `mismatch-refused`, `expected-epoch`, the load's under-rep
 | 7322 to 7325, 7331, 7335 | The same | The same | 130 faults, no `kill_cluster` | 95.4 to 100% | |
 
 The cause of the timeouts was not isolated. Eleven newly started JVMs shared 5 cores, on a host with a load average of 50 to 85.
+
+## The one-machine runs repeated on fc510f7
+
+The product is that of 17b5068, whose JIT compilers start at normal priority. It lacks the later planner change 52911cb. Eight of the 11 runs
+were repeated once each, with the same checker, seeds, rates, CPUs and limits, two at a time; the load average was 45 to 73.
+7324, 7325 and 7335, which had passed, were not repeated for lack of time. Each cell has 0ddd084 first, then fc510f7.
+
+| Seed | Faults | Goodput, % | Failed reads | Failed writes |
+|---|---|---|---|---|
+| 7326 | 7; 7 | 83.8; 85.7 | 3; 0 | 1; 0 |
+| 7332 | 17; 17 | 77.6; 81.0 | 0; 0 | 3; 0 |
+| 7333 | 18; 18 | 90.4; 92.2 | 0; 0 | 1; 0 |
+| 7334 | 15; 14 | 90.8; 90.7 | 0; 0 | 1; **2** |
+| 7321 | 20; 18 | 99.6; 99.2 | 0; 0 | 1; 0 |
+| 7322 | 23; 23 | 99.8; 99.7 | 0; 0 | 0; 0 |
+| 7323 | 19; 19 | 99.7; 99.0 | 0; 0 | 0; 0 |
+| 7331 | 23; 21 | 95.4; 94.2 | 0; 0 | 0; 0 |
+| Total | 142; 137 | | 3; 0 | 7; 2 |
+
+All 11 runs on 0ddd084 had 207 faults, 414,008 checked reads and 182,742 checked writes; these 8 on fc510f7 had 270,553 and 119,682.
+No other check broke, and nothing was wrong or lost.
+
+The 2 writes began 2.2 and 5.0 s after `kill_cluster` had ended, and failed after 5.3 s: "the write has epoch=223, and the replica is at
+epoch=225" over HTTP, and 231 against 233 in the Java client. Operators started a drain and a maintenance while the second was in progress.
+So 1 of the 5 kills of the whole cluster was followed by a violation, against 5 of 5. Goodput in the first 10 s after ready
+was 63, 65, 70, 72 and 45%, against 28 (7 s, until the load ended), 45, 56, 58 and 51%.
+
+The comparison has these limits:
+
+- The seed fixes the kinds of faults, not their targets, lengths or times. The seeds were chosen because they had failed.
+- These kills lasted 20 to 25 s until ready, against 20 to 23 s, and requests in that interval are excused. The five `kill_several` lasted
+  15 to 21 s, against 12 to 18 s.
+- The new runs had no ahead-of-time cache for the servers. The old installation had one dated after the runs of 7321 to 7323 and 7331 to 7334,
+  so only the old run of 7326 is known to have had it available. That run also had no second loaded run beside it.
+- The five runs without `kill_cluster` or with seed 7334 had 0.1 to 1.2 points less goodput. One run each cannot separate that from noise.
