@@ -48,3 +48,8 @@ Two runs each; the generator had one CPU, and was seconds behind before the kill
 Normal priority throughout costs 4 ms of GET p99 and 14 ms of PUT p99 under churn ([own-gains.md](own-gains.md)), hence the last row,
 which `CompilerPriority` implements. A process may lower a priority without root but not raise it, so it cannot follow the load. Under that
 check's load a node's C2 thread used 6 to 10 s in all, and its C1 thread 2 to 3 s. No other threshold was tried.
+
+Under `churn.json` at 315,000 ops/s, alternating with nice 10 from the start, the worst GET p99 was 32.8, 6.0 and 21.4 ms against 7.9, 29.1 and
+5.8, and PUT 55, 18 and 44 against 210, 55 and 230. The host withheld 0.5, 0.2 and 0.9 CPUs against 0.7, 1.2 and 0.0, so a cost is neither shown
+nor ruled out. The black-box check's timeouts fell from 10 to 2 on the same seeds. What remains is that a restarted node takes its full share
+of requests at once. A slow start, in the clients' windows or before `/readyz`, is untried.
