@@ -68,6 +68,8 @@ The closed-loop 4 KiB mix on 10 cores made 432,000, 398,000 and 457,000 ops/s wi
 On the 8 storage machines, one run each: the power loss of one node and an isolation of 8 s failed no operation. After all nodes lost
 power, goodput was 90% after 8 s, the last failure came after 22 s, and write retries fell from 47.7 to 1.5 million.
 
+The simulator's load rarely fills a window, so seeds 505,000 to 514,999 also ran once with windows of a single slot. All passed.
+
 Considered and not built: one limit on all operations of a client, which an unavailable partition would fill for all the others; and a
 connection for writes alone, which doubles the connections and splits the batches that share a system call.
 
