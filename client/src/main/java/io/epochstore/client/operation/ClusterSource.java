@@ -43,7 +43,8 @@ final class ClusterSource implements BlobSource {
 
     @Override
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-        new ReadOperation(context, new ReadQuery.Range(digest, size, offset, length), holder, (result, servingPeer) -> {
+        ReadOperation.startRead(
+                context, new ReadQuery.Range(digest, size, offset, length), holder, (result, servingPeer) -> {
                     holder = servingPeer;
                     callback.accept(
                             switch (result) {
@@ -55,7 +56,6 @@ final class ClusterSource implements BlobSource {
                                                     .formatted(digest));
                                 case Failed error -> error;
                             });
-                })
-                .start();
+                });
     }
 }

@@ -216,21 +216,19 @@ final class ExistenceCheck extends LookupOperation {
             return;
         }
         runningCompletionCount++;
-        new ReadOperation(context, new ReadQuery.Inline(entry.digest), completion.holder(), (result, holder) -> {
-                    if (result instanceof GetResult.Found found) {
-                        WriteOperation.startWrite(
-                                context,
-                                entry.digest,
-                                ClusterSource.createSource(context, entry.digest, found, holder),
-                                WriteOperation.NEWEST_EPOCH,
-                                written -> endCompletion(
-                                        entry, written instanceof PutResult.Saved ? Verdict.SAVED : Verdict.UNDECIDED));
-                    } else {
-                        endCompletion(
-                                entry, result instanceof GetResult.NotFound ? Verdict.MISSING : Verdict.UNDECIDED);
-                    }
-                })
-                .start();
+        ReadOperation.startRead(context, new ReadQuery.Inline(entry.digest), completion.holder(), (result, holder) -> {
+            if (result instanceof GetResult.Found found) {
+                WriteOperation.startWrite(
+                        context,
+                        entry.digest,
+                        ClusterSource.createSource(context, entry.digest, found, holder),
+                        WriteOperation.NEWEST_EPOCH,
+                        written -> endCompletion(
+                                entry, written instanceof PutResult.Saved ? Verdict.SAVED : Verdict.UNDECIDED));
+            } else {
+                endCompletion(entry, result instanceof GetResult.NotFound ? Verdict.MISSING : Verdict.UNDECIDED);
+            }
+        });
     }
 
     private void endCompletion(Entry entry, Verdict verdict) {

@@ -3,8 +3,10 @@ package io.epochstore.client.operation;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.routing.RecentReads;
 import io.epochstore.client.routing.Router;
+import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +26,13 @@ public final class OperationContext {
     final EventLoop loop;
     final Router router;
     final RecentReads recentReads = new RecentReads();
-    final SharedReads sharedReads = new SharedReads();
     final long timeoutNanos;
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
+
+    /** The reads that wait for the leading {@link HotRead} of each digest. */
+    final Map<Digest, List<HotRead>> hotReadFollowers = new HashMap<>();
 
     long hedgedReadCount;
     long sharedReadCount;

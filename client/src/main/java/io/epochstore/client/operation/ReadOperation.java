@@ -6,7 +6,6 @@ import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TrafficClass;
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
@@ -22,41 +21,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
  *
- * <p>It asks the most likely holder first, and one more node after each failure or tick. After the first "absent" it asks
- * all healthy nodes of all sets at once. Avoided nodes and then the seeds come last. Concurrent reads of a hot blob are
- * {@link SharedReads}. A read waits while the {@link RequestWindow} of every node is full.
+ * <p>It asks the node that {@link ReplicaSelector} prefers, and one more after each failure or tick. After the first "absent"
+ * it asks all healthy nodes of all sets at once. Avoided nodes and then the seeds come last. A read waits while the
+ * {@link RequestWindow} of every node is full.
  */
-final class ReadOperation extends LookupOperation {
+sealed class ReadOperation extends LookupOperation permits HotRead {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_SEEDS_PER_TICK = 4;
 
     /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
     private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Weights of the criteria by which a node is chosen. The number of its pending reads has weight 1. */
-    private static final long AVOIDED_COST = 1L << 40;
+    final ReadQuery query;
+    final TrafficClass trafficClass;
+    final @Nullable Peer preferredHolder;
 
-    private static final long NOT_PREFERRED_COST = 1L << 36;
-    private static final long RANK_COST = 1L << 32;
-
-    /** A blob that is not hot leaves its home node once that has this many pending reads more than twice another's. */
-    private static final long AWAY_FROM_HOME_COST = 8;
-
-    private final ReadQuery query;
-    private final TrafficClass trafficClass;
-    private final boolean isHot;
-    private final @Nullable Peer preferredHolder;
     private final BiConsumer<GetResult, @Nullable Peer> callback;
     private @Nullable ReplicaAnswers answers;
     private int askedSeedCount;
-    private boolean isLeader;
-    private boolean isFollower;
     private RequestWindow.@Nullable Waiter waiter;
 
     /** A request that has timed out is probably still in its node's queue. */
     private boolean hasTimedOut;
 
-    /** Creates a read whose {@code callback} gets the result and, if the blob was found, the node that served it. */
     ReadOperation(
             OperationContext context,
             ReadQuery query,
@@ -65,23 +52,51 @@ final class ReadOperation extends LookupOperation {
         super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
         this.query = query;
         trafficClass = query instanceof ReadQuery.Range ? TrafficClass.BULK_READ : TrafficClass.SMALL_READ;
-        isHot = query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest());
         this.preferredHolder = preferredHolder;
         this.callback = callback;
-        isFollower = isHot && context.sharedReads.joinRead(query.digest(), this);
-        isLeader = isHot && !isFollower;
+    }
+
+    /** Starts a read whose {@code callback} gets the result and, if the blob was found, the node that served it. */
+    static void startRead(
+            OperationContext context,
+            ReadQuery query,
+            @Nullable Peer preferredHolder,
+            BiConsumer<GetResult, @Nullable Peer> callback) {
+        if (query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest())) {
+            new HotRead(context, query, preferredHolder, callback).start();
+        } else {
+            new ReadOperation(context, query, preferredHolder, callback).start();
+        }
     }
 
     @Override
     void advance() {
-        if (!isFollower && !isQueued()) {
+        if (!isQueued()) {
             askNodes();
         }
     }
 
     @Override
     boolean isWaiting() {
-        return isFollower || waiter != null;
+        return waiter != null;
+    }
+
+    /** Returns the index of the node to ask next, or -1. */
+    int findBestNode(ReplicaAnswers current) {
+        return ReplicaSelector.findNodeFromHome(current, trafficClass, preferredHolder, query.digest());
+    }
+
+    /** Called when a node answers "absent", at any epoch. */
+    void handleAbsentResponse() {}
+
+    void reportResult(GetResult result, @Nullable Peer holder) {
+        callback.accept(result, holder);
+    }
+
+    final void finish(GetResult result, @Nullable Peer holder) {
+        markFinished();
+        leaveQueues();
+        reportResult(result, holder);
     }
 
     /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
@@ -159,13 +174,6 @@ final class ReadOperation extends LookupOperation {
         }
     }
 
-    /** Once a node has said "absent" the read is under way and needs the other answers, so it does not wait. */
-    private boolean mayAskNode(ReplicaAnswers current, int index) {
-        return current.getAnswer(index) == Answer.UNASKED
-                && (!current.route.getPeer(index).getWindow(trafficClass).isFull()
-                        || current.countAnswers(Answer.ABSENT) > 0);
-    }
-
     @Override
     void handleTick() {
         if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
@@ -218,34 +226,10 @@ final class ReadOperation extends LookupOperation {
         return index >= 0;
     }
 
-    /** Returns the unasked node with the lowest cost, or -1. Only a hot blob is spread over its replicas. */
-    private int findBestNode(ReplicaAnswers current) {
-        Route route = current.route;
-        int peerCount = route.getPeerCount();
-        int startIndex = isHot ? context.loop.getRandom().nextInt(ReplicaSet.SIZE) : Route.getHomeIndex(query.digest());
-        int bestIndex = -1;
-        long bestCost = Long.MAX_VALUE;
-        for (int step = 0; step < peerCount; step++) {
-            int index = (startIndex + step) % peerCount;
-            if (mayAskNode(current, index)) {
-                Peer peer = route.getPeer(index);
-                long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
-                        + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
-                        + route.getRank(index) * RANK_COST
-                        + peer.getPendingReadCount()
-                        + (isHot || step == 0 ? 0 : AWAY_FROM_HOME_COST + peer.getPendingReadCount());
-                if (cost < bestCost) {
-                    bestCost = cost;
-                    bestIndex = index;
-                }
-            }
-        }
-        return bestIndex;
-    }
-
     private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
-            if (mayAskNode(current, index) && (includesAvoided || !current.route.isAvoided(index))) {
+            if (ReplicaSelector.mayAskNode(current, trafficClass, index)
+                    && (includesAvoided || !current.route.isAvoided(index))) {
                 askNode(current, index);
             }
         }
@@ -262,7 +246,7 @@ final class ReadOperation extends LookupOperation {
             }
             hasTimedOut |= response instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT;
             if (response instanceof Absent) {
-                releaseFollowers(null, null);
+                handleAbsentResponse();
             }
             boolean isAbsent = response instanceof Absent(long epoch) && checkEpoch(epoch, current.route);
             current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
@@ -309,34 +293,5 @@ final class ReadOperation extends LookupOperation {
             recordFailure(convertToFailure(response));
         }
         return false;
-    }
-
-    private void finish(GetResult result, @Nullable Peer holder) {
-        markFinished();
-        leaveQueues();
-        releaseFollowers(result instanceof GetResult.Found found ? found : null, holder);
-        callback.accept(result, holder);
-    }
-
-    /** Gives each follower its own copy of {@code found}. If that is null, each asks the nodes itself. */
-    private void releaseFollowers(GetResult.@Nullable Found found, @Nullable Peer holder) {
-        if (!isLeader) {
-            return;
-        }
-        isLeader = false;
-        for (ReadOperation follower : context.sharedReads.endSharing(query.digest())) {
-            if (follower.isFinished()) {
-                continue;
-            }
-            follower.isFollower = false;
-            if (found == null) {
-                follower.resumeTicks();
-                follower.advance();
-            } else {
-                context.sharedReadCount++;
-                follower.finish(
-                        new GetResult.Found(found.size(), found.content().clone()), holder);
-            }
-        }
     }
 }

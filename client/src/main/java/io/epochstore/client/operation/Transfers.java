@@ -26,44 +26,42 @@ public final class Transfers {
     }
 
     public void readSize(Digest digest, Consumer<GetResult> callback) {
-        new ReadOperation(context, new ReadQuery.Size(digest), null, (result, _) -> callback.accept(result)).start();
+        ReadOperation.startRead(context, new ReadQuery.Size(digest), null, (result, _) -> callback.accept(result));
     }
 
     /** Reads a range into one array. */
     public void readBytes(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
-        new ReadOperation(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
-                    if (result instanceof GetResult.Found found
-                            && (found.size() > Limits.MAX_INLINE_BYTES || offset > 0 || maxLength < found.size())) {
-                        collectRange(
-                                digest,
-                                ClusterSource.createSource(context, digest, found, holder),
-                                offset,
-                                maxLength,
-                                callback);
-                    } else {
-                        callback.accept(result);
-                    }
-                })
-                .start();
+        ReadOperation.startRead(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
+            if (result instanceof GetResult.Found found
+                    && (found.size() > Limits.MAX_INLINE_BYTES || offset > 0 || maxLength < found.size())) {
+                collectRange(
+                        digest,
+                        ClusterSource.createSource(context, digest, found, holder),
+                        offset,
+                        maxLength,
+                        callback);
+            } else {
+                callback.accept(result);
+            }
+        });
     }
 
     public void download(Digest digest, long offset, long maxLength, BlobSink sink, Consumer<GetResult> callback) {
-        new ReadOperation(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
-                    if (result instanceof GetResult.Found found) {
-                        sink.beginBlob(found.size());
-                        BlobSource source = ClusterSource.createSource(context, digest, found, holder);
-                        sink.awaitCapacity(error -> {
-                            if (error == null) {
-                                streamRange(digest, source, offset, maxLength, sink, callback);
-                            } else {
-                                callback.accept(error);
-                            }
-                        });
+        ReadOperation.startRead(context, new ReadQuery.Inline(digest), null, (result, holder) -> {
+            if (result instanceof GetResult.Found found) {
+                sink.beginBlob(found.size());
+                BlobSource source = ClusterSource.createSource(context, digest, found, holder);
+                sink.awaitCapacity(error -> {
+                    if (error == null) {
+                        streamRange(digest, source, offset, maxLength, sink, callback);
                     } else {
-                        callback.accept(result);
+                        callback.accept(error);
                     }
-                })
-                .start();
+                });
+            } else {
+                callback.accept(result);
+            }
+        });
     }
 
     /** Hashes {@code source} off the loop. */
