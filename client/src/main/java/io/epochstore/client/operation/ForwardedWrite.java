@@ -1,6 +1,5 @@
 package io.epochstore.client.operation;
 
-import io.epochstore.client.BlobSink;
 import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
@@ -11,7 +10,6 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +27,6 @@ public final class ForwardedWrite extends Operation {
     private final BlobSource source;
     private final Consumer<PutResult> callback;
     private @Nullable Peer forwarder;
-    private long stagedByteCount;
     private boolean hasSentContent;
 
     private ForwardedWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
@@ -58,7 +55,7 @@ public final class ForwardedWrite extends Operation {
         if (forwarder == null) {
             finish(null);
         } else {
-            sendFirstRequest();
+            new ForwardedSequence().sendNextRequest();
         }
     }
 
@@ -86,61 +83,6 @@ public final class ForwardedWrite extends Operation {
             }
         }
         return null;
-    }
-
-    private void sendFirstRequest() {
-        if (source.getSize() <= Limits.MAX_INLINE_BYTES) {
-            sendPut(SMALL_TIMEOUT_NANOS);
-            return;
-        }
-        sendCommit(0, response -> {
-            if (!(response instanceof Response.Failure failure) || failure.code() != ErrorCode.CONTENT_NEEDED) {
-                finish(response);
-            } else if (source.getSize() <= Limits.CHUNK_BYTES) {
-                sendPut(ReplicaWrite.REQUEST_TIMEOUT_NANOS);
-            } else {
-                stageChunks(context.loop.getRandom().nextLong() | 1);
-            }
-        });
-    }
-
-    private void sendPut(long timeoutNanos) {
-        source.readChunk(0, (int) source.getSize(), result -> {
-            if (result instanceof ChunkResult.Chunk(byte[] content)) {
-                sendWrite(new BlobRequest.Put(context.router.getEpoch(), digest, content), timeoutNanos, this::finish);
-            } else {
-                finish(null);
-            }
-        });
-    }
-
-    private void stageChunks(long uploadId) {
-        long size = source.getSize();
-        BlobSink sink = (bytes, written) -> {
-            var chunk = new BlobRequest.StageChunk(uploadId, digest, size, stagedByteCount, bytes);
-            stagedByteCount += bytes.length;
-            sendWrite(
-                    chunk,
-                    ReplicaWrite.getChunkTimeoutNanos(chunk),
-                    response -> written.accept(
-                            response instanceof Response.Done
-                                    ? null
-                                    : new Failed(ErrorCode.UNAVAILABLE, "a member did not stage a chunk")));
-        };
-        new ChunkPipeline(context, source, null, sink, Limits.UPLOAD_WINDOW_CHUNKS).start(0, size, error -> {
-            if (error == null) {
-                sendCommit(uploadId, this::finish);
-            } else {
-                finish(null);
-            }
-        });
-    }
-
-    private void sendCommit(long uploadId, Consumer<Response> handler) {
-        sendWrite(
-                new BlobRequest.Commit(context.router.getEpoch(), digest, uploadId),
-                uploadId == 0 ? SMALL_TIMEOUT_NANOS : ReplicaWrite.REQUEST_TIMEOUT_NANOS,
-                handler);
     }
 
     /** The request to a silent member times out on the forwarder before this one does. */
@@ -174,5 +116,53 @@ public final class ForwardedWrite extends Operation {
                 hasSentContent && result instanceof PutResult.Saved saved
                         ? new PutResult.Saved(digest, saved.size(), saved.epoch(), false)
                         : result);
+    }
+
+    /** Sends each request through the forwarder, and repeats none. */
+    private final class ForwardedSequence extends WriteSequence {
+        ForwardedSequence() {
+            super(context, digest, source);
+        }
+
+        @Override
+        void sendCommit(long uploadId) {
+            boolean isFirstRequest = uploadId == 0;
+            var commit = new BlobRequest.Commit(context.router.getEpoch(), digest, uploadId);
+            sendWrite(commit, isFirstRequest ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS, response -> {
+                if (isFirstRequest && acceptContentNeeded(response)) {
+                    sendNextRequest();
+                } else {
+                    finish(response);
+                }
+            });
+        }
+
+        @Override
+        void sendPut() {
+            source.readChunk(0, (int) size, result -> {
+                if (result instanceof ChunkResult.Chunk(byte[] content)) {
+                    sendWrite(
+                            new BlobRequest.Put(context.router.getEpoch(), digest, content),
+                            size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+                            ForwardedWrite.this::finish);
+                } else {
+                    finish(null);
+                }
+            });
+        }
+
+        @Override
+        void sendChunk(BlobRequest.StageChunk chunk, long timeoutNanos, Consumer<Response> handler) {
+            sendWrite(chunk, timeoutNanos, handler);
+        }
+
+        @Override
+        void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
+            if (error == null) {
+                sendNextRequest();
+            } else {
+                finish(null);
+            }
+        }
     }
 }
