@@ -1,7 +1,6 @@
 package io.epochstore.http;
 
-import io.epochstore.net.ListenPolicy;
-import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.ServerSockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -57,13 +56,10 @@ public final class HttpServer implements AutoCloseable {
                 .toList();
         EventLoop acceptLoop = workers.getFirst().loop();
         connections = new DefaultChannelGroup(acceptLoop, true);
-        ServerBootstrap bootstrap = new ServerBootstrap()
-                .group(acceptLoop)
-                .channel(NettyEventLoop.getServerChannelType())
-                .option(ChannelOption.SO_REUSEADDR, true)
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(acceptLoop)
                 .handler(new Acceptor())
                 .childHandler(new ChannelInboundHandlerAdapter());
-        listener = ListenPolicy.bindChannel(bootstrap, address);
+        listener = ServerSockets.bindChannel(bootstrap, address);
     }
 
     public int getPort() {

@@ -1,11 +1,6 @@
 package io.epochstore.net;
 
 import io.epochstore.net.security.Credentials;
-import io.netty.bootstrap.AbstractBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +21,5 @@ public final class ListenPolicy {
                             .formatted(host));
         }
         return address;
-    }
-
-    /** Binds {@code address} and waits for the result, so it must be called off the loop. */
-    public static Channel bindChannel(AbstractBootstrap<?, ?> bootstrap, InetSocketAddress address) {
-        ChannelFuture future = bootstrap.bind(address).awaitUninterruptibly();
-        if (!future.isSuccess()) {
-            String message = "cannot listen on %s:%d: %s"
-                    .formatted(
-                            address.getHostString(),
-                            address.getPort(),
-                            future.cause().getMessage());
-            throw new UncheckedIOException(message, new IOException(future.cause()));
-        }
-        return future.channel();
     }
 }

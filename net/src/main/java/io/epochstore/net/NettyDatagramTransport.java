@@ -37,7 +37,7 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
                 .group(loop.getNettyLoop())
                 .channel(NettyEventLoop.getDatagramChannelType())
                 .handler(new PacketHandler());
-        channel = ListenPolicy.bindChannel(bootstrap, config.resolveAddress());
+        channel = ServerSockets.bindChannel(bootstrap, config.resolveAddress());
     }
 
     /** Binds the UDP port, with the same conditions as {@link RpcServer#start}. */

@@ -76,7 +76,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         resolvers = createPool("resolver-" + threadName, RESOLVER_THREAD_COUNT);
     }
 
-    public static Class<? extends ServerSocketChannel> getServerChannelType() {
+    static Class<? extends ServerSocketChannel> getServerChannelType() {
         return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 

@@ -47,10 +47,7 @@ public final class RpcServer implements AutoCloseable {
         this.loop = loop;
         this.config = config;
         this.handler = handler;
-        ServerBootstrap bootstrap = new ServerBootstrap()
-                .group(loop.getNettyLoop())
-                .channel(NettyEventLoop.getServerChannelType())
-                .option(ChannelOption.SO_REUSEADDR, true)
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(loop.getNettyLoop())
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, FramedConnection.RECEIVE_ALLOCATOR)
                 .childHandler(new ChannelInitializer<Channel>() {
@@ -59,7 +56,7 @@ public final class RpcServer implements AutoCloseable {
                         acceptConnection(channel);
                     }
                 });
-        listener = ListenPolicy.bindChannel(bootstrap, config.resolveAddress());
+        listener = ServerSockets.bindChannel(bootstrap, config.resolveAddress());
     }
 
     /**

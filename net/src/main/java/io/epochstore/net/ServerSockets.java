@@ -1,0 +1,50 @@
+package io.epochstore.net;
+
+import io.netty.bootstrap.AbstractBootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+
+/** Creates and binds the sockets on which the servers listen. */
+public final class ServerSockets {
+    private static final int MAX_ACCEPTS_PER_ITERATION = 256;
+
+    private ServerSockets() {}
+
+    /** Returns the bootstrap of a TCP port whose connections {@code loop} accepts. */
+    public static ServerBootstrap createBootstrap(EventLoop loop) {
+        // Netty's epoll transport takes the accepted descriptor for the size of a short read, and so by default accepts
+        // one
+        // connection in each loop iteration. Clients of a busy loop then time out in the accept queue, and refill it
+        // with
+        // their next attempts. See journal/restart-overload.md.
+        var acceptPolicy = new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
+        return new ServerBootstrap()
+                .group(loop)
+                .channel(NettyEventLoop.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, acceptPolicy);
+    }
+
+    /** Binds {@code address} and waits for the result, so it must be called off the loop. */
+    public static Channel bindChannel(AbstractBootstrap<?, ?> bootstrap, InetSocketAddress address) {
+        ChannelFuture future = bootstrap.bind(address).awaitUninterruptibly();
+        if (!future.isSuccess()) {
+            String message = "cannot listen on %s:%d: %s"
+                    .formatted(
+                            address.getHostString(),
+                            address.getPort(),
+                            future.cause().getMessage());
+            throw new UncheckedIOException(message, new IOException(future.cause()));
+        }
+        return future.channel();
+    }
+}
