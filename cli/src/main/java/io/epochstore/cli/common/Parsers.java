@@ -3,7 +3,7 @@ package io.epochstore.cli.common;
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Unit;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Function;

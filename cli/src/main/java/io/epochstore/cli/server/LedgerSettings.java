@@ -4,7 +4,7 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.launcher.PrivateFiles;
 import io.epochstore.ledger.process.LedgerConfig;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

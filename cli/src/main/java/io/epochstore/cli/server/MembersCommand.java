@@ -2,7 +2,7 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Table;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

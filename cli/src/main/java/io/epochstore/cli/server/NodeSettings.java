@@ -3,7 +3,7 @@ package io.epochstore.cli.server;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Parsers;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.net.ListenPolicy;
 import io.epochstore.net.security.Credentials;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.epochstore.launcher.PortAllocator;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.io.IOException;

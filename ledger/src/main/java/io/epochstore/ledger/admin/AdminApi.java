@@ -6,7 +6,7 @@ import io.epochstore.http.HttpExchange;
 import io.epochstore.http.ResourceHandler;
 import io.epochstore.http.Router;
 import io.epochstore.ledger.raft.RaftMember;
-import io.epochstore.ledger.raft.StateFile;
+import io.epochstore.ledger.raft.storage.StateFile;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.net.security.Authorizer;

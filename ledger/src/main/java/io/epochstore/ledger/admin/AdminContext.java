@@ -2,8 +2,8 @@ package io.epochstore.ledger.admin;
 
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
-import io.epochstore.ledger.raft.MemberClient;
 import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.state.LedgerState;
 import java.io.IOException;
 import java.time.Duration;

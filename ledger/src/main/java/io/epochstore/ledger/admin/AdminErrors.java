@@ -2,7 +2,7 @@ package io.epochstore.ledger.admin;
 
 import io.epochstore.http.HttpException;
 import io.epochstore.ledger.coordinator.AdminResult;
-import io.epochstore.ledger.raft.MembershipException;
+import io.epochstore.ledger.raft.rpc.MembershipException;
 import io.epochstore.ledger.state.RejectionCode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 

@@ -3,7 +3,7 @@ package io.epochstore.ledger.admin;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.state.OperationRequest;
 import java.util.List;
 import java.util.NavigableMap;

@@ -7,7 +7,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.net.security.Role;

@@ -5,7 +5,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.MetricsHandler;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
-import io.epochstore.ledger.raft.MemberStatus;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.NodeView;

@@ -1,9 +1,9 @@
 package io.epochstore.ledger.admin;
 
-import io.epochstore.ledger.raft.MemberAddress;
-import io.epochstore.ledger.raft.MemberStatus;
-import io.epochstore.ledger.raft.Voter;
-import io.epochstore.ledger.raft.VoterSet;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.view.HealthCheck;
 import java.util.ArrayList;
 import java.util.List;

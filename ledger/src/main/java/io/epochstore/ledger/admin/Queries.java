@@ -11,7 +11,7 @@ import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
-import io.epochstore.ledger.raft.MemberStatus;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.view.ClusterView;

@@ -1,6 +1,6 @@
 package io.epochstore.ledger.process;
 
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.ServerConfig;

@@ -5,7 +5,7 @@ import io.epochstore.core.map.MapHistory;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.ledger.raft.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,6 +2,16 @@ package io.epochstore.ledger.raft;
 
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.ratis.VotingGate;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.raft.rpc.Voter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.ledger.raft.rpc.EntryId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

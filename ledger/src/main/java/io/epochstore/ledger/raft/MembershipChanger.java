@@ -1,16 +1,20 @@
 package io.epochstore.ledger.raft;
 
 import io.epochstore.core.message.Majority;
-import io.epochstore.ledger.raft.MembershipException.Kind;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.raft.rpc.MembershipException;
+import io.epochstore.ledger.raft.rpc.MembershipException.Kind;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
-import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
-import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,16 +133,8 @@ final class MembershipChanger {
                     "changed the voters to {}", next.stream().map(Voter::raftId).toList());
         } catch (IOException e) {
             throw new MembershipException(
-                    current.equals(initial) ? classifyFailure(e) : Kind.OUTCOME_UNKNOWN,
+                    current.equals(initial) ? RatisReplica.classifyChangeFailure(e) : Kind.OUTCOME_UNKNOWN,
                     "the change of members did not complete: " + e.getMessage());
         }
-    }
-
-    private static Kind classifyFailure(IOException failure) {
-        return switch (failure) {
-            case ReconfigurationInProgressException _, SetConfigurationException _ -> Kind.CHANGE_IN_PROGRESS;
-            case ReconfigurationTimeoutException _ -> Kind.UNSAFE;
-            default -> Kind.OUTCOME_UNKNOWN;
-        };
     }
 }

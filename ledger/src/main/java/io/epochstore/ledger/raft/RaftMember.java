@@ -4,12 +4,27 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;
-import io.epochstore.ledger.raft.RatisStateMachine.AppliedState;
-import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.ratis.RatisRpc;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.raft.ratis.RatisSupervisor;
+import io.epochstore.ledger.raft.ratis.VotingGate;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberCallHandler;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.raft.rpc.MembershipException;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.storage.HistoryArchive;
+import io.epochstore.ledger.raft.storage.MemberDirectory;
+import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Transition;
@@ -17,12 +32,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +57,7 @@ public final class RaftMember implements Closeable {
         void terminate(@Nullable String cause);
     }
 
-    /** A barrier that was requested from the leader of {@code term}. */
-    private record RemoteBarrier(long term, CompletableFuture<EntryId> entry) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(12);
 
     private final Host host;
@@ -61,13 +67,11 @@ public final class RaftMember implements Closeable {
     private final RatisReplica replica;
     private final ReplicatedLog log;
     private final Admission admission;
+    private final FreshReads freshReads;
     private final MembershipChanger changer;
     private final RatisSupervisor supervisor;
-    private final BarrierBatcher localBarriers = new BarrierBatcher(this::commitLocalBarrier);
-    private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-member-", 1).daemon().factory());
-    private volatile @Nullable RemoteBarrier remoteBarrier;
 
     /**
      * Creates a member, which does nothing until {@link #start}.
@@ -92,6 +96,7 @@ public final class RaftMember implements Closeable {
         replica = new RatisReplica(identity, directory.getRaftDirectory(), rpc, stateMachine);
         log = new ReplicatedLog(coordinatorLoop, replica);
         admission = new Admission(replica, log, gate, client, host::getReportedNodeEpoch, seeds);
+        freshReads = new FreshReads(replica, log, client);
         changer = new MembershipChanger(replica, client);
         supervisor = new RatisSupervisor(replica, client);
     }
@@ -147,19 +152,7 @@ public final class RaftMember implements Closeable {
 
     /** Waits until the listener has every command that was committed before this call. Returns false on timeout. */
     public boolean awaitFreshState(Duration timeout) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (long remaining = timeout.toNanos(); remaining > 0; remaining = deadlineNanos - System.nanoTime()) {
-            try {
-                EntryId barrier = leaderBarriers.commitBarrier().get(remaining, TimeUnit.NANOSECONDS);
-                if (log.awaitDelivery(barrier.index(), deadlineNanos) && log.isCaughtUp()) {
-                    return true;
-                }
-            } catch (ExecutionException | TimeoutException e) {
-                LOG.debug("no barrier was committed", e);
-            }
-            Thread.sleep(RETRY_INTERVAL);
-        }
-        return false;
+        return freshReads.awaitFreshState(timeout);
     }
 
     /**
@@ -207,12 +200,7 @@ public final class RaftMember implements Closeable {
     private void acceptApplied(AppliedState applied, @Nullable Transition transition) {
         log.deliverEntry(host.getLogListener(), applied, transition);
         rpc.announceCommit();
-        RemoteBarrier barrier = remoteBarrier;
-        if (barrier != null && barrier.term() < applied.entry().term()) {
-            // The former leader may be paused. Readers retry with the new one now, not after the call's timeout.
-            barrier.entry().completeExceptionally(new IOException("the leader has changed"));
-            remoteBarrier = null;
-        }
+        freshReads.abandonBarrierBefore(applied.entry().term());
     }
 
     private MemberReply handleCall(MemberRequest request) throws IOException, MembershipException {
@@ -220,8 +208,7 @@ public final class RaftMember implements Closeable {
             case MemberRequest.CallRatis call -> new MemberReply.Payload(replica.handleCall(call));
             case MemberRequest.GetStatus _ -> getStatus();
             case MemberRequest.SummarizeLog _ -> summarizeLog();
-            case MemberRequest.CommitBarrier _ ->
-                new MemberReply.Barrier(MemberClient.awaitResult(localBarriers.commitBarrier()));
+            case MemberRequest.CommitBarrier _ -> new MemberReply.Barrier(freshReads.serveBarrier());
             case MemberRequest.ReplaceDisk(Voter voter) -> {
                 changer.replaceDisk(voter);
                 yield new MemberReply.Payload(new byte[0]);
@@ -239,24 +226,6 @@ public final class RaftMember implements Closeable {
                 .map(NodeInfo::endpoint)
                 .toList();
         return new LogSummary(replayed.entry(), replayed.state().getEpoch(), storageNodes);
-    }
-
-    private CompletableFuture<EntryId> commitLocalBarrier() {
-        return replica.proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry);
-    }
-
-    private CompletableFuture<EntryId> commitLeaderBarrier() {
-        long term = replica.getTerm();
-        Voter leader = replica.findLeader();
-        if (leader == null || leader.equals(replica.getSelf())) {
-            return localBarriers.commitBarrier();
-        }
-        MemberRequest request = new MemberRequest.CommitBarrier();
-        CompletableFuture<EntryId> entry = client.startCall(
-                        leader.address(), Lane.INTERACTIVE, request, MemberReply.Barrier.class, BARRIER_TIMEOUT)
-                .thenApply(MemberReply.Barrier::entry);
-        remoteBarrier = new RemoteBarrier(term, entry);
-        return entry;
     }
 
     /** Copies the history that a snapshot skipped. Returns false if a member that may have more does not answer. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.ledger.raft.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import java.io.IOException;

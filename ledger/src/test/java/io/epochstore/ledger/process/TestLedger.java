@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.Json;
-import io.epochstore.ledger.raft.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.net.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,11 +1,13 @@
 package io.epochstore.ledger.raft;
 
-import static io.epochstore.ledger.raft.InMemoryGroup.FIRST_NAME;
+import static io.epochstore.ledger.raft.ratis.InMemoryGroup.FIRST_NAME;
 import static org.apache.ratis.protocol.RaftClientRequest.readRequestType;
 import static org.apache.ratis.protocol.RaftClientRequest.writeRequestType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.epochstore.ledger.raft.ratis.InMemoryGroup;
+import io.epochstore.ledger.raft.rpc.EntryId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,0 +1,93 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.state.Command;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Linearizable reads on any member: the leader commits an empty entry, and the reader waits for its delivery. Thread-safe. */
+final class FreshReads {
+    /** A barrier that was requested from the leader of {@code term}. */
+    private record RemoteBarrier(long term, CompletableFuture<EntryId> entry) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(FreshReads.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
+
+    private final RatisReplica replica;
+    private final ReplicatedLog log;
+    private final MemberClient client;
+    private final BarrierBatcher localBarriers = new BarrierBatcher(this::commitLocalBarrier);
+    private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
+    private volatile @Nullable RemoteBarrier remoteBarrier;
+
+    FreshReads(RatisReplica replica, ReplicatedLog log, MemberClient client) {
+        this.replica = replica;
+        this.log = log;
+        this.client = client;
+    }
+
+    /** See {@link RaftMember#awaitFreshState}. */
+    boolean awaitFreshState(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (long remaining = timeout.toNanos(); remaining > 0; remaining = deadlineNanos - System.nanoTime()) {
+            try {
+                EntryId barrier = leaderBarriers.commitBarrier().get(remaining, TimeUnit.NANOSECONDS);
+                if (log.awaitDelivery(barrier.index(), deadlineNanos) && log.isCaughtUp()) {
+                    return true;
+                }
+            } catch (ExecutionException | TimeoutException e) {
+                LOG.debug("no barrier was committed", e);
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+        return false;
+    }
+
+    /** On the leader, commits the barrier that another member has requested. Blocks. */
+    EntryId serveBarrier() throws IOException {
+        return MemberClient.awaitResult(localBarriers.commitBarrier());
+    }
+
+    /** Fails a barrier that was requested from the leader of a term before {@code appliedTerm}. */
+    void abandonBarrierBefore(long appliedTerm) {
+        RemoteBarrier barrier = remoteBarrier;
+        if (barrier != null && barrier.term() < appliedTerm) {
+            // The former leader may be paused. Readers retry with the new one now, not after the call's timeout.
+            barrier.entry().completeExceptionally(new IOException("the leader has changed"));
+            remoteBarrier = null;
+        }
+    }
+
+    private CompletableFuture<EntryId> commitLocalBarrier() {
+        return replica.proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry);
+    }
+
+    private CompletableFuture<EntryId> commitLeaderBarrier() {
+        long term = replica.getTerm();
+        Voter leader = replica.findLeader();
+        if (leader == null || leader.equals(replica.getSelf())) {
+            return localBarriers.commitBarrier();
+        }
+        MemberRequest request = new MemberRequest.CommitBarrier();
+        CompletableFuture<EntryId> entry = client.startCall(
+                        leader.address(), Lane.INTERACTIVE, request, MemberReply.Barrier.class, BARRIER_TIMEOUT)
+                .thenApply(MemberReply.Barrier::entry);
+        remoteBarrier = new RemoteBarrier(term, entry);
+        return entry;
+    }
+}

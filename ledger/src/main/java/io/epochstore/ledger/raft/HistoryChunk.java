@@ -1,9 +1,0 @@
-package io.epochstore.ledger.raft;
-
-import io.epochstore.core.codec.Tag;
-import io.epochstore.ledger.state.HistoryEntry;
-import java.util.List;
-
-/** The history entries of one aligned range of {@link HistoryArchive#CHUNK_EPOCHS} epochs. */
-@Tag(7)
-record HistoryChunk(List<HistoryEntry> entries) implements MemberReply {}

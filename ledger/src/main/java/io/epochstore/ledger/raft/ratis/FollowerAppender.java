@@ -1,0 +1,222 @@
+package io.epochstore.ledger.raft.ratis;
+
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's replication to one follower, on a thread of its own, with one batch of entries in flight.
+ *
+ * <p>It differs from Ratis's default appender in four ways. Heartbeats continue while the follower waits for its fsync,
+ * so a slow disk does not depose the leader. It resumes wherever the follower's log ends, even below the match index, as
+ * after a restart with an old disk. It announces a new commit index at once. And it lets a new member become a voter only
+ * when that has nearly applied the log.
+ */
+final class FollowerAppender extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
+    private static final Duration RETRY_DELAY = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(3);
+
+    private final RatisRpc rpc;
+    private final Set<FollowerAppender> runningAppenders;
+    private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private boolean isFollowerResponding = true;
+
+    FollowerAppender(
+            RaftServer.Division division,
+            LeaderState leaderState,
+            FollowerInfo follower,
+            RatisRpc rpc,
+            Set<FollowerAppender> runningAppenders) {
+        super(division, leaderState, follower);
+        this.rpc = rpc;
+        this.runningAppenders = runningAppenders;
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        runningAppenders.add(this);
+        try {
+            while (isRunning()) {
+                if (shouldSendAppendEntries()
+                        || announcedCommitIndex < getRaftLog().getLastCommittedIndex()) {
+                    sendNextRequest();
+                } else {
+                    getEventAwaitForSignal().await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+                }
+            }
+        } finally {
+            runningAppenders.remove(this);
+        }
+    }
+
+    private void sendNextRequest() throws InterruptedException {
+        try {
+            SnapshotInfo snapshot = isFollowerResponding ? shouldInstallSnapshot() : null;
+            if (snapshot != null) {
+                sendSnapshot(snapshot);
+            } else {
+                sendEntries();
+            }
+            if (!isFollowerResponding) {
+                isFollowerResponding = true;
+                LOG.info("follower={} accepts entries", getFollowerId());
+            }
+        } catch (IOException | IllegalStateException e) {
+            // Ratis throws the latter if it cannot read a snapshot. It would not restart the appender of a joining
+            // member.
+            if (isFollowerResponding && isRunning()) {
+                isFollowerResponding = false;
+                LOG.warn("follower={} does not accept entries: {}", getFollowerId(), e.getMessage());
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /** Sends the entries that the follower lacks. Sends a heartbeat if there are none, or if it was not responding. */
+    private void sendEntries() throws IOException, InterruptedException {
+        announcedCommitIndex = getRaftLog().getLastCommittedIndex();
+        AppendEntriesRequestProto request = createRequest();
+        resetHeartbeatTrigger();
+        getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+        CompletableFuture<byte[]> call = rpc.startAppend(request);
+        while (request.getEntriesCount() > 0 && !awaitCompletion(call) && isRunning()) {
+            AppendEntriesRequestProto heartbeat = getLeaderState()
+                    .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+            recordResponse(rpc.appendEntries(heartbeat));
+        }
+        handleReply(request, AppendEntriesReplyProto.parseFrom(MemberClient.awaitResult(call)));
+    }
+
+    /** Replaces {@link #newAppendEntriesRequest}, which fails for good once a purge has interrupted one of its batches. */
+    private AppendEntriesRequestProto createRequest() throws IOException {
+        long nextIndex = getFollower().getNextIndex();
+        TermIndex previous = getPrevious(nextIndex);
+        boolean isContiguous = previous != null
+                || nextIndex == RaftLog.LEAST_VALID_LOG_INDEX
+                || nextIndex == getFollower().getSnapshotIndex() + 1;
+        boolean isHeartbeat = !isFollowerResponding || !isContiguous || getHeartbeatWaitTimeMs() <= 0;
+        List<LogEntryProto> entries = isHeartbeat ? List.of() : readEntries(nextIndex);
+        return getLeaderState()
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+    }
+
+    /** Returns the entries from {@code startIndex} that fit in one message, up to the first that the log lacks. */
+    private List<LogEntryProto> readEntries(long startIndex) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long byteCount = 0;
+        for (long index = startIndex, endIndex = getRaftLog().getNextIndex(); index < endIndex; index++) {
+            LogEntryProto entry = getRaftLog().get(index);
+            if (entry == null) {
+                break;
+            }
+            byteCount += entry.getSerializedSize();
+            if (byteCount > RatisSettings.MAX_MESSAGE_BYTES && !entries.isEmpty()) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    /** Returns false if the next heartbeat is due first. */
+    private boolean awaitCompletion(Future<?> call) throws InterruptedException {
+        try {
+            call.get(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException e) {
+            return call.isDone();
+        }
+    }
+
+    private void handleReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+        recordResponse(reply);
+        FollowerInfo follower = getFollower();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+            follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+            return;
+        }
+        // A heartbeat confirms the follower's log only in memory, so it counts only for entries that are committed.
+        long matchIndex = request.getEntriesCount() > 0
+                ? reply.getMatchIndex()
+                : Math.min(reply.getFollowerCommit(), follower.getNextIndex() - 1);
+        follower.updateNextIndex(matchIndex + 1);
+        if (request.getInitializing()) {
+            // Ratis promotes a new member by its match index, but P9 counts a member only once it has applied the log.
+            matchIndex = Math.min(matchIndex, reply.getFollowerCommit() + RatisSettings.MAX_JOINING_LAG_ENTRIES);
+        }
+        if (follower.updateMatchIndex(matchIndex)) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
+        getLeaderState().onAppendEntriesReply(this, reply);
+    }
+
+    private void recordResponse(AppendEntriesReplyProto reply) throws IOException {
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            throw reportHigherTerm(reply.getTerm());
+        }
+        getFollower().updateLastRpcResponseTime();
+    }
+
+    private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+        for (InstallSnapshotRequestProto chunk :
+                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+            InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw reportHigherTerm(reply.getTerm());
+            }
+            getFollower().updateLastRpcResponseTime();
+            if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+                break;
+            } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+                throw new IOException(
+                        "snapshot index=%d was refused: %s".formatted(snapshot.getIndex(), reply.getResult()));
+            }
+        }
+        getFollower().setSnapshotIndex(snapshot.getIndex());
+        getFollower().setAttemptedToInstallSnapshot();
+        LOG.info("follower={} has the snapshot of index={}", getFollowerId(), snapshot.getIndex());
+    }
+
+    private IOException reportHigherTerm(long followerTerm) {
+        // This takes the server's lock. A leader that steps down holds it for up to 5 s, waiting for this thread.
+        Thread.startVirtualThread(() -> onFollowerTerm(followerTerm));
+        return new IOException("the follower has another leader in term=" + followerTerm);
+    }
+}

@@ -1,0 +1,289 @@
+package io.epochstore.ledger.raft.ratis;
+
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.CommandResult;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.Proposal;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.raft.rpc.MembershipException;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.rpc.VoterSet;
+import io.epochstore.ledger.raft.storage.MemberIdentity;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.protocol.exceptions.SetConfigurationException;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+
+/** One Ratis server with one group, in the ledger's own types. Thread-safe. */
+public final class RatisReplica implements Closeable {
+    /** The command is not in the log, and never will be. */
+    public static final class NotAppendedException extends IOException {
+        NotAppendedException(String message) {
+            super(message);
+        }
+    }
+
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+
+    private final Voter self;
+    private final RaftGroupId groupId;
+    private final Path storageDirectory;
+    private final RatisRpc rpc;
+    private final RatisStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+
+    /** Ratis blocks the proposer while it appends. One thread also keeps the proposals in order. */
+    private final ExecutorService proposer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-proposer").daemon().factory());
+
+    private volatile boolean isLogOpen;
+    private volatile @Nullable CachedVoterSet cachedVoterSet;
+
+    private record CachedVoterSet(
+            RaftConfiguration configuration, long appliedTerm, VoterSet voterSet, LedgerMembership membership) {}
+
+    public RatisReplica(MemberIdentity identity, Path storageDirectory, RatisRpc rpc, RatisStateMachine stateMachine)
+            throws IOException {
+        this.self = identity.voter();
+        this.groupId = RaftGroupId.valueOf(identity.clusterId());
+        this.storageDirectory = storageDirectory;
+        this.rpc = rpc;
+        this.stateMachine = stateMachine;
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self.raftId()))
+                .setGroup(RaftGroup.valueOf(groupId, RatisTypes.toPeers(identity.founders())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.createProperties(storageDirectory))
+                .setParameters(RatisRpcType.createParameters(rpc))
+                .setStateMachine(stateMachine)
+                .build();
+        division = server.getDivision(groupId);
+    }
+
+    /** Loads the snapshot and the log. */
+    public void start() throws IOException {
+        try {
+            TornLogTail.truncateOpenSegments(storageDirectory);
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw new IOException(describeDamage(cause.getMessage()), e);
+        }
+        OrderedMetadataFile.installInto(division);
+        isLogOpen = true;
+        long firstIndex = division.getRaftLog().getStartIndex();
+        if (firstIndex > getApplied().entry().index() + 1) {
+            throw new IOException(describeDamage("no snapshot precedes the log's first index=" + firstIndex));
+        }
+    }
+
+    public Voter getSelf() {
+        return self;
+    }
+
+    /** False once Ratis has closed itself, as it does after a removal or an internal error. */
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    public long getTerm() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    /** Whether this member leads and has committed an entry of its term. */
+    public boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    @Nullable
+    public Voter findLeader() {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        String raftId = leaderId == null ? "" : leaderId.toString();
+        return getVoterSet().listAllVoters().stream()
+                .filter(voter -> voter.raftId().equals(raftId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The newest configuration in the log, which Raft uses whether or not it is committed. */
+    public VoterSet getVoterSet() {
+        return refreshVoterSet().voterSet();
+    }
+
+    public LedgerMembership getMembership() {
+        return refreshVoterSet().membership();
+    }
+
+    public AppliedState getApplied() {
+        return stateMachine.getApplied();
+    }
+
+    /** Takes no lock. Ratis raises it before it acknowledges an entry, and before a leader counts its own copy. */
+    public long getDurableIndex() {
+        // The snapshot's state reaches the coordinator, which asks for this, while the log is still loading.
+        long flushIndex = isLogOpen ? division.getRaftLog().getFlushIndex() : 0;
+        return Math.max(flushIndex, getApplied().entry().index());
+    }
+
+    public EntryId getLastEntry() {
+        EntryId appliedEntry = getApplied().entry();
+        TermIndex last;
+        try {
+            last = division.getRaftLog().getLastEntryTermIndex();
+        } catch (IllegalStateException e) {
+            if (isAlive()) {
+                throw e;
+            }
+            // A removed member still answers for a moment after Ratis has closed its log.
+            return appliedEntry;
+        }
+        return last == null || last.getIndex() < appliedEntry.index() ? appliedEntry : RatisTypes.toEntryId(last);
+    }
+
+    /** Applies the rest of the log, committed or not, to a private copy of the state, and stops at {@code maxEpoch}. */
+    public AppliedState replayLog(long maxEpoch) throws IOException {
+        AppliedState result = getApplied();
+        RaftLog log = division.getRaftLog();
+        for (LogEntryProto entry; (entry = log.get(result.entry().index() + 1)) != null; ) {
+            LedgerState state = entry.hasStateMachineLogEntry()
+                    ? RatisStateMachine.applyEntry(result.state(), entry).state()
+                    : result.state();
+            if (state.getEpoch() > maxEpoch) {
+                break;
+            }
+            result = new AppliedState(new EntryId(entry.getTerm(), entry.getIndex()), state);
+        }
+        return result;
+    }
+
+    /** Fails with {@link NotAppendedException} if the command has no effect. After any other failure it may commit. */
+    public CompletableFuture<CommandResult> proposeCommand(Command command) {
+        if (!isLeader()) {
+            return CompletableFuture.failedFuture(new NotAppendedException(self.name() + " is not the leader"));
+        }
+        return CompletableFuture.completedFuture(command)
+                .thenComposeAsync(this::appendCommand, proposer)
+                .orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * Lets the new voters catch up without a vote, and then commits the joint and the new configuration.
+     *
+     * @throws RaftException if Ratis refuses or abandons the change
+     */
+    public void changeVoters(List<Voter> expectedVoters, List<Voter> newVoters) throws IOException {
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(RatisTypes.toPeers(expectedVoters))
+                .setServersInNewConf(RatisTypes.toPeers(newVoters))
+                .build();
+        RaftClientReply reply = server.setConfiguration(
+                new SetConfigurationRequest(clientId, server.getId(), groupId, CallId.getAndIncrement(), arguments));
+        if (!reply.isSuccess()) {
+            throw reply.getException();
+        }
+    }
+
+    /** Returns the meaning of an exception of {@link #changeVoters}. */
+    public static MembershipException.Kind classifyChangeFailure(IOException failure) {
+        return switch (failure) {
+            case ReconfigurationInProgressException _, SetConfigurationException _ ->
+                MembershipException.Kind.CHANGE_IN_PROGRESS;
+            case ReconfigurationTimeoutException _ -> MembershipException.Kind.UNSAFE;
+            default -> MembershipException.Kind.OUTCOME_UNKNOWN;
+        };
+    }
+
+    void stepDown() throws IOException {
+        server.transferLeadership(new TransferLeadershipRequest(
+                clientId, server.getId(), groupId, CallId.getAndIncrement(), null, COMMIT_TIMEOUT.toMillis()));
+    }
+
+    public byte[] handleCall(MemberRequest.CallRatis call) throws IOException {
+        return rpc.handleCall(server, call);
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        proposer.shutdown();
+    }
+
+    private CompletableFuture<CommandResult> appendCommand(Command command) {
+        Proposal proposal = new Proposal(command);
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(groupId)
+                .setCallId(CallId.getAndIncrement())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(proposal)
+                .build();
+        CompletableFuture<RaftClientReply> pendingReply;
+        try {
+            pendingReply = server.submitClientRequestAsync(request);
+        } catch (IOException e) {
+            pendingReply = CompletableFuture.failedFuture(e);
+        }
+        return pendingReply.handle((reply, failure) -> {
+            if (failure == null && reply.getMessage() instanceof CommandResult result) {
+                return result;
+            }
+            String cause = String.valueOf(failure != null ? failure : reply.getException());
+            throw new CompletionException(
+                    proposal.isAppended() ? new IOException(cause) : new NotAppendedException(cause));
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Ratis replaces the immutable configuration when it changes.
+    private CachedVoterSet refreshVoterSet() {
+        long appliedTerm = getApplied().entry().term();
+        RaftConfiguration configuration = division.getRaftConf();
+        CachedVoterSet cached = cachedVoterSet;
+        if (cached == null || cached.configuration() != configuration || cached.appliedTerm() != appliedTerm) {
+            VoterSet voterSet = RatisTypes.toVoterSet(configuration, appliedTerm);
+            cached = new CachedVoterSet(configuration, appliedTerm, voterSet, voterSet.toMembership());
+            cachedVoterSet = cached;
+        }
+        return cached;
+    }
+
+    private static String describeDamage(@Nullable String cause) {
+        return "cannot load the Raft log (%s); if the other members have a majority, empty the data directory and start again"
+                .formatted(cause);
+    }
+}

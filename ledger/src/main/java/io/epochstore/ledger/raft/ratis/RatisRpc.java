@@ -1,0 +1,222 @@
+package io.epochstore.ledger.raft.ratis;
+
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest.CallRatis;
+import io.epochstore.ledger.raft.rpc.MemberRequest.RatisMethod;
+import io.epochstore.ledger.raft.rpc.Voter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * Carries Ratis's messages over the cluster's own RPC, and so under its TLS and its cluster ID check. Every message
+ * passes the {@link VotingGate}.
+ */
+public final class RatisRpc implements RaftServerRpc, ServerFactory {
+    private static final Duration VOTE_TIMEOUT = RatisSettings.MIN_ELECTION_TIMEOUT;
+    private static final Duration HEARTBEAT_TIMEOUT = RatisSettings.MAX_ELECTION_TIMEOUT;
+
+    /** Covers an fsync on a saturated disk. */
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Voter self;
+    private final MemberClient client;
+    private final VotingGate gate;
+    private final Map<RaftPeerId, Voter> votersById = new ConcurrentHashMap<>();
+    private final Set<FollowerAppender> runningAppenders = ConcurrentHashMap.newKeySet();
+
+    /**
+     * Held until a leader's entries are durable. Given an append with the first index of one in progress, as a retry or a
+     * new leader sends it, Ratis acknowledges all of the second append and stores none of it.
+     */
+    private final Object logWriteLock = new Object();
+
+    public RatisRpc(Voter self, MemberClient client, VotingGate gate) {
+        this.self = self;
+        this.client = client;
+        this.gate = gate;
+    }
+
+    /** Serves a call of another member. Blocks until the entries or the vote are durable. */
+    byte[] handleCall(RaftServer server, CallRatis call) throws IOException {
+        if (!call.raftId().equals(self.raftId())) {
+            throw new IOException("the call is for raftId=%s, and the data directory has raftId=%s"
+                    .formatted(call.raftId(), self.raftId()));
+        }
+        MessageLite reply = switch (call.method()) {
+            case REQUEST_VOTE -> {
+                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.message());
+                gate.checkCandidate(request);
+                yield server.requestVote(request);
+            }
+            case APPEND_ENTRIES -> {
+                AppendEntriesRequestProto request =
+                        deferElections(server, AppendEntriesRequestProto.parseFrom(call.message()));
+                gate.checkLeader(request.getLeaderTerm());
+                if (request.getEntriesCount() == 0) {
+                    yield appendToLog(server, request);
+                }
+                synchronized (logWriteLock) {
+                    yield appendToLog(server, request);
+                }
+            }
+            case INSTALL_SNAPSHOT -> {
+                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.message());
+                gate.checkLeader(request.getLeaderTerm());
+                synchronized (logWriteLock) {
+                    yield server.installSnapshot(request);
+                }
+            }
+        };
+        return reply.toByteArray();
+    }
+
+    /**
+     * Keeps a new member's election timer from starting until its own log names it as a voter. The leader may promote it
+     * earlier, and Ratis closes a server whose timer expires outside its configuration.
+     */
+    private static AppendEntriesRequestProto deferElections(RaftServer server, AppendEntriesRequestProto request)
+            throws IOException {
+        return getDivision(server, request).getRaftConf().getPeer(server.getId()) == null
+                ? request.toBuilder().setInitializing(true).build()
+                : request;
+    }
+
+    /** A new member reports as committed only what it has applied, since {@link FollowerAppender} promotes it by that. */
+    private static AppendEntriesReplyProto appendToLog(RaftServer server, AppendEntriesRequestProto request)
+            throws IOException {
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (!request.getInitializing()) {
+            return reply;
+        }
+        long appliedIndex = getDivision(server, request).getInfo().getLastAppliedIndex();
+        return reply.toBuilder()
+                .setFollowerCommit(Math.min(reply.getFollowerCommit(), appliedIndex))
+                .build();
+    }
+
+    private static RaftServer.Division getDivision(RaftServer server, AppendEntriesRequestProto request)
+            throws IOException {
+        return server.getDivision(
+                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+    }
+
+    /** Tells the followers the leader's commit index now, not with the next periodic heartbeat. */
+    public void announceCommit() {
+        runningAppenders.forEach(FollowerAppender::notifyLogAppender);
+    }
+
+    /** Entries use the bulk lane, so that a heartbeat never waits behind them. */
+    CompletableFuture<byte[]> startAppend(AppendEntriesRequestProto request) {
+        boolean isHeartbeat = request.getEntriesCount() == 0;
+        // Without a previous entry to compare, Ratis would let the follower commit whatever it has at index 0.
+        AppendEntriesRequestProto checkedRequest = request.hasPreviousLog()
+                ? request
+                : request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+        return startCall(
+                request.getServerRequest(),
+                isHeartbeat ? Lane.INTERACTIVE : Lane.BULK,
+                RatisMethod.APPEND_ENTRIES,
+                checkedRequest,
+                isHeartbeat ? HEARTBEAT_TIMEOUT : WRITE_TIMEOUT);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(MemberClient.awaitResult(startAppend(request)));
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        gate.checkCandidate(request);
+        Duration timeout = request.getPreVote() ? VOTE_TIMEOUT : WRITE_TIMEOUT;
+        return RequestVoteReplyProto.parseFrom(MemberClient.awaitResult(
+                startCall(request.getServerRequest(), Lane.INTERACTIVE, RatisMethod.REQUEST_VOTE, request, timeout)));
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(MemberClient.awaitResult(startCall(
+                request.getServerRequest(), Lane.BULK, RatisMethod.INSTALL_SNAPSHOT, request, WRITE_TIMEOUT)));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("the ledger does not transfer leadership");
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        peers.forEach(peer -> votersById.put(peer.getId(), RatisTypes.toVoter(peer)));
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+        return new FollowerAppender(division, leaderState, follower, this, runningAppenders);
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new RatisRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(
+                self.address().host(), self.address().raftPort());
+    }
+
+    /** The transport reconnects by itself. */
+    @Override
+    public void handleException(RaftPeerId serverId, Exception failure, boolean shouldReconnect) {}
+
+    /** The process owns the sockets. */
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+
+    private CompletableFuture<byte[]> startCall(
+            RaftRpcRequestProto header, Lane lane, RatisMethod method, MessageLite request, Duration timeout) {
+        Voter target = Objects.requireNonNull(votersById.get(RaftPeerId.valueOf(header.getReplyId())));
+        CallRatis call = new CallRatis(target.raftId(), method, request.toByteArray());
+        return client.startCall(target.address(), lane, call, MemberReply.Payload.class, timeout)
+                .thenApply(MemberReply.Payload::bytes);
+    }
+}

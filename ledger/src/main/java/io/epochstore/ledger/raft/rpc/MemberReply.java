@@ -1,0 +1,31 @@
+package io.epochstore.ledger.raft.rpc;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Tag;
+import java.util.List;
+
+/** The payload of a {@link Response.MemberResult}. */
+public sealed interface MemberReply
+        permits MemberStatus,
+                HistoryChunk,
+                MemberReply.ChunkNumbers,
+                LogSummary,
+                MemberReply.Failure,
+                MemberReply.Payload,
+                MemberReply.Barrier {
+    Codec<MemberReply> CODEC = Codecs.derive(MemberReply.class);
+
+    @Tag(1)
+    record Failure(String message) implements MemberReply {}
+
+    @Tag(2)
+    record Payload(byte[] bytes) implements MemberReply {}
+
+    /** An empty entry that was appended after the request arrived, and is committed. */
+    @Tag(3)
+    record Barrier(EntryId entry) implements MemberReply {}
+
+    @Tag(6)
+    record ChunkNumbers(List<Long> numbers) implements MemberReply {}
+}

@@ -1,0 +1,49 @@
+package io.epochstore.ledger.raft.rpc;
+
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Tag;
+
+/** The payload of a {@link Request.MemberCall}. Any request may be answered by {@link MemberReply.Failure}. */
+public sealed interface MemberRequest {
+    Codec<MemberRequest> CODEC = Codecs.derive(MemberRequest.class);
+
+    /** A Ratis protocol buffer for the voter {@code raftId}. Answered by {@link MemberReply.Payload}. */
+    @Tag(1)
+    record CallRatis(String raftId, RatisMethod method, byte[] message) implements MemberRequest {}
+
+    /** Encoded by ordinal. */
+    enum RatisMethod {
+        REQUEST_VOTE,
+        APPEND_ENTRIES,
+        INSTALL_SNAPSHOT
+    }
+
+    /** Answered by {@link MemberStatus}. */
+    @Tag(2)
+    record GetStatus() implements MemberRequest {}
+
+    /** Answered by {@link LogSummary}. */
+    @Tag(3)
+    record SummarizeLog() implements MemberRequest {}
+
+    /** Asks the leader to commit an empty entry after this request arrives. Answered by {@link MemberReply.Barrier}. */
+    @Tag(4)
+    record CommitBarrier() implements MemberRequest {}
+
+    /** Asks the leader to put {@code voter} in the position of its lost disk. Answered by an empty payload. */
+    @Tag(5)
+    record ReplaceDisk(Voter voter) implements MemberRequest {}
+
+    /** A request of the layer above Raft. Answered by {@link MemberReply.Payload}. */
+    @Tag(6)
+    record Forward(byte[] request) implements MemberRequest {}
+
+    /** Answered by {@link MemberReply.ChunkNumbers}. */
+    @Tag(7)
+    record ListHistoryChunks() implements MemberRequest {}
+
+    /** Answered by {@link HistoryChunk}. */
+    @Tag(8)
+    record ReadHistoryChunk(long chunkNumber) implements MemberRequest {}
+}

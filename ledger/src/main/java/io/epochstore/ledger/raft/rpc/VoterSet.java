@@ -1,0 +1,38 @@
+package io.epochstore.ledger.raft.rpc;
+
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.message.Majority;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A Raft configuration.
+ *
+ * @param version orders the sets of different members; 0 if none is known
+ * @param oldVoters empty except during a joint change
+ */
+public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) {
+    public List<Voter> listAllVoters() {
+        return Stream.concat(voters.stream(), oldVoters.stream()).distinct().toList();
+    }
+
+    public LedgerMembership toMembership() {
+        return new LedgerMembership(version, toEndpoints(voters), toEndpoints(oldVoters));
+    }
+
+    /** Whether {@code voter} is named other than by a joint change that adds it, which may still be overwritten. */
+    public boolean isEstablishedVoter(Voter voter) {
+        return (oldVoters.isEmpty() ? voters : oldVoters).contains(voter);
+    }
+
+    /** Whether {@code group} holds a majority of the voters, and of the old voters too during a joint change. */
+    public boolean isMajority(Collection<Voter> group) {
+        return Majority.isJointMajority(voters, oldVoters, group::contains);
+    }
+
+    private static List<Endpoint> toEndpoints(List<Voter> members) {
+        return members.stream().map(voter -> voter.address().getRpcEndpoint()).toList();
+    }
+}

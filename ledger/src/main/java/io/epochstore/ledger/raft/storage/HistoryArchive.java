@@ -1,0 +1,124 @@
+package io.epochstore.ledger.raft.storage;
+
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.ledger.raft.rpc.HistoryChunk;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.state.HistoryEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The history that the replicated state no longer holds, in immutable files of {@link #CHUNK_EPOCHS} epochs. Thread-safe.
+ *
+ * <p>A chunk is written once its last epoch is applied, while the state's window still holds all of it. A member that got
+ * its state from a snapshot copies the older chunks from the other members.
+ */
+public final class HistoryArchive {
+    static final int CHUNK_EPOCHS = 1024;
+
+    private static final RecordFile<HistoryChunk> FORMAT =
+            new RecordFile<>("ledger history file", 0x45534c48, 1, Codecs.derive(HistoryChunk.class));
+    private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,15})\\.history");
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Path directory;
+    private final NavigableSet<Long> chunkNumbers = new ConcurrentSkipListSet<>();
+
+    public HistoryArchive(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        try (Stream<Path> files = Files.list(directory)) {
+            files.map(file -> FILE_NAME.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .forEach(name -> chunkNumbers.add(Long.parseLong(name.group(1))));
+        }
+    }
+
+    /** Writes the chunks that lie wholly in {@code window} and are not yet on disk. */
+    public void archiveWindow(List<HistoryEntry> window) throws IOException {
+        if (window.isEmpty()) {
+            return;
+        }
+        long firstNumber = getChunkNumber(window.getFirst().epoch() + CHUNK_EPOCHS - 1);
+        long openNumber = getChunkNumber(window.getLast().epoch() + 1);
+        for (long number = firstNumber; number < openNumber; number++) {
+            if (!chunkNumbers.contains(number)) {
+                long chunkNumber = number;
+                writeChunk(
+                        number,
+                        new HistoryChunk(window.stream()
+                                .filter(entry -> getChunkNumber(entry.epoch()) == chunkNumber)
+                                .toList()));
+            }
+        }
+    }
+
+    /** Returns up to {@code limit} entries after {@code afterEpoch}, from the archive and then from {@code window}. */
+    public List<HistoryEntry> listEntries(List<HistoryEntry> window, long afterEpoch, int limit) throws IOException {
+        long windowStart = window.isEmpty() ? 1 : window.getFirst().epoch();
+        List<HistoryEntry> entries = new ArrayList<>();
+        for (long number : chunkNumbers.tailSet(getChunkNumber(afterEpoch + 1))) {
+            if (entries.size() >= limit || afterEpoch + 1 >= windowStart || number > getChunkNumber(windowStart - 1)) {
+                break;
+            }
+            readChunk(number).entries().stream()
+                    .filter(entry -> entry.epoch() > afterEpoch && entry.epoch() < windowStart)
+                    .forEach(entries::add);
+        }
+        return Stream.concat(entries.stream(), window.stream().filter(entry -> entry.epoch() > afterEpoch))
+                .limit(limit)
+                .toList();
+    }
+
+    /** Whether every epoch before {@code window} is on disk. */
+    public boolean isComplete(List<HistoryEntry> window) {
+        long lastNumber =
+                window.isEmpty() ? -1 : getChunkNumber(window.getFirst().epoch() - 1);
+        return chunkNumbers.headSet(lastNumber, true).size() == lastNumber + 1;
+    }
+
+    /** Copies the chunks that {@code member} has and this archive lacks. */
+    public void copyMissingChunks(MemberClient client, MemberAddress member) throws IOException {
+        MemberReply.ChunkNumbers available = client.callMember(
+                member, new MemberRequest.ListHistoryChunks(), MemberReply.ChunkNumbers.class, CALL_TIMEOUT);
+        for (long number : available.numbers()) {
+            if (!chunkNumbers.contains(number)) {
+                MemberRequest request = new MemberRequest.ReadHistoryChunk(number);
+                writeChunk(number, client.callMember(member, request, HistoryChunk.class, CALL_TIMEOUT));
+            }
+        }
+    }
+
+    public List<Long> listChunkNumbers() {
+        return List.copyOf(chunkNumbers);
+    }
+
+    public HistoryChunk readChunk(long number) throws IOException {
+        return FORMAT.readRecord(getFile(number));
+    }
+
+    public synchronized void writeChunk(long number, HistoryChunk chunk) throws IOException {
+        FORMAT.writeRecord(getFile(number), chunk);
+        chunkNumbers.add(number);
+    }
+
+    private Path getFile(long number) {
+        return directory.resolve("%08d.history".formatted(number));
+    }
+
+    /** Epochs start at 1, so chunk 0 holds the epochs 1 to {@link #CHUNK_EPOCHS}. */
+    private static long getChunkNumber(long epoch) {
+        return Math.floorDiv(epoch - 1, CHUNK_EPOCHS);
+    }
+}

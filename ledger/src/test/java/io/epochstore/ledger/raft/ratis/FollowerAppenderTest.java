@@ -1,0 +1,134 @@
+package io.epochstore.ledger.raft.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.epochstore.core.runtime.Lane;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class FollowerAppenderTest {
+    @Test
+    void sendsHeartbeatsWhileAnAppendIsUnanswered(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            AtomicInteger appendCount = new AtomicInteger();
+            AtomicInteger heartbeatCount = new AtomicInteger();
+            group.setFilter((sender, target, lane) -> {
+                boolean isFromLeader = sender.equals(InMemoryGroup.FIRST_NAME);
+                if (isFromLeader && target.equals("b")) {
+                    if (lane == Lane.BULK) {
+                        appendCount.incrementAndGet();
+                    } else if (appendCount.get() == 1) {
+                        heartbeatCount.incrementAndGet();
+                    }
+                }
+                return isFromLeader && lane == Lane.INTERACTIVE;
+            });
+
+            CompletableFuture<RaftClientReply> write = group.submitRequest(0, RaftClientRequest.writeRequestType());
+
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> heartbeatCount.get() >= 5);
+            assertThat(write).as("a write that only heartbeats have followed").isNotDone();
+        }
+    }
+
+    @Test
+    void promotesANewMemberOnlyOnceItHasAppliedTheLog(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            CompletableFuture<Void> application = group.stallFollowerStateMachines();
+            int lastIndex = 3 * RatisSettings.MAX_JOINING_LAG_ENTRIES;
+            for (int index = 1; index <= lastIndex; index++) {
+                group.submitRequest(0, RaftClientRequest.writeRequestType()).get();
+            }
+
+            CompletableFuture<RaftClientReply> change = group.addVoter("d");
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(3).getFlushIndex() >= lastIndex);
+            assertThat(change.copy()).failsWithin(Duration.ofSeconds(2)).withThrowableOfType(TimeoutException.class);
+
+            application.complete(null);
+            assertThat(change.get().isSuccess()).isTrue();
+        }
+    }
+
+    /** A purge removes entries in the same way. Ratis would not restart the appender of a joining member. */
+    @Test
+    void survivesEntriesThatVanishWhileItReadsABatch(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
+            Thread appender = group.getAppenderThread("b");
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && target.equals("c"));
+            int lastIndex = 12;
+            for (int index = 1; index <= lastIndex; index++) {
+                group.submitRequest(0, RaftClientRequest.writeRequestType(), "a segment of its own".repeat(5000))
+                        .get();
+            }
+            Path segment;
+            try (Stream<Path> files = Files.walk(directory.resolve(InMemoryGroup.FIRST_NAME))) {
+                segment = files.filter(file -> file.endsWith("log_4-4"))
+                        .findFirst()
+                        .orElseThrow();
+            }
+            Path hiddenSegment = Files.move(segment, directory.resolve("hidden"));
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .untilAsserted(() -> assertThatIOException()
+                            .isThrownBy(() -> group.getLog(0).get(4)));
+
+            AtomicInteger requestCount = new AtomicInteger();
+            group.setFilter((sender, target, lane) -> {
+                requestCount.addAndGet(target.equals("b") ? 1 : 0);
+                return sender.equals(InMemoryGroup.FIRST_NAME);
+            });
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> requestCount.get() >= 10);
+            Files.move(hiddenSegment, segment);
+
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == lastIndex);
+            assertThat(appender.isAlive()).isTrue();
+        }
+    }
+
+    /** Ratis by itself answers an append whose first index is already being written with that earlier write's result. */
+    @Test
+    void storesAllOfALongerRetryOfAnAppendInProgress(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
+            CompletableFuture<Void> flush = group.stallFollowerDisks();
+            AtomicInteger appendCount = new AtomicInteger();
+            AtomicBoolean isHeartbeatDropped = new AtomicBoolean();
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME)
+                    && target.equals("b")
+                    && (lane == Lane.BULK ? appendCount.incrementAndGet() <= 2 : !isHeartbeatDropped.getAndSet(false)));
+            CompletableFuture<RaftClientReply> first = group.submitRequest(0, RaftClientRequest.writeRequestType());
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getNextIndex() == 2);
+            CompletableFuture<RaftClientReply> second = group.submitRequest(0, RaftClientRequest.writeRequestType());
+
+            // A lost heartbeat makes the leader abandon its append, and send both entries.
+            isHeartbeatDropped.set(true);
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> appendCount.get() == 2);
+            assertThat(first).failsWithin(Duration.ofMillis(200));
+            flush.complete(null);
+
+            // A heartbeat that is late on a busy machine abandons the retry too. Only a third append can then commit.
+            if (second.copy().completeOnTimeout(null, 10, TimeUnit.SECONDS).get() == null) {
+                group.setFilter(
+                        (sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && target.equals("b"));
+            }
+            long committedIndex = second.get().getLogIndex();
+            assertThat(group.getLog(1).getFlushIndex()).isEqualTo(committedIndex);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package io.epochstore.ledger.raft.ratis;
+
+import static org.awaitility.Awaitility.await;
+
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberCallHandler;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.net.NettyEventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.TimeDuration;
+
+/**
+ * Three Ratis servers with the ledger's RPC and settings, whose calls a test can drop. The first one is the leader and,
+ * like a paused process, never notices that it has lost its majority. A query returns the last applied index.
+ */
+public final class InMemoryGroup implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
+    public static final String FIRST_NAME = "a";
+
+    /** Decides whether a call arrives. Any other call gets no answer. */
+    public interface CallFilter {
+        boolean isDelivered(String senderName, String targetName, Lane lane);
+    }
+
+    private final Path directory;
+    private final RaftGroupId groupId = RaftGroupId.randomId();
+    private final List<Voter> voters =
+            Stream.of(FIRST_NAME, "b", "c").map(InMemoryGroup::createVoter).toList();
+    private final Map<String, RequestHandler> handlers = new ConcurrentHashMap<>();
+    private final List<RaftServer> servers = new ArrayList<>();
+    private final NettyEventLoop loop = new NettyEventLoop("in-memory-group", Throwable::printStackTrace);
+    private volatile CompletableFuture<Void> followerFlush = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<Void> followerApplication = CompletableFuture.completedFuture(null);
+    private volatile CallFilter filter = (sender, target, lane) -> sender.equals(FIRST_NAME);
+
+    public InMemoryGroup(Path directory) throws IOException {
+        this.directory = directory;
+        for (Voter voter : voters.reversed()) {
+            servers.addFirst(createServer(voter, voters));
+            servers.getFirst().start();
+        }
+        await().atMost(TIMEOUT).until(() -> isLeader(0));
+    }
+
+    public void setFilter(CallFilter newFilter) {
+        filter = newFilter;
+    }
+
+    /** Holds the followers' log flushes until the returned future is completed. */
+    CompletableFuture<Void> stallFollowerDisks() {
+        followerFlush = new CompletableFuture<>();
+        return followerFlush;
+    }
+
+    /** Keeps the followers from applying commands until the returned future is completed. */
+    CompletableFuture<Void> stallFollowerStateMachines() {
+        followerApplication = new CompletableFuture<>();
+        return followerApplication;
+    }
+
+    /** Starts a further server with an empty log, and asks the leader to make it a voter. */
+    CompletableFuture<RaftClientReply> addVoter(String name) throws IOException {
+        Voter voter = createVoter(name);
+        servers.add(createServer(voter, List.of()));
+        servers.getLast().start();
+        RaftServer leader = servers.getFirst();
+        return leader.setConfigurationAsync(new SetConfigurationRequest(
+                ClientId.randomId(),
+                leader.getId(),
+                groupId,
+                CallId.getAndIncrement(),
+                Stream.concat(voters.stream(), Stream.of(voter))
+                        .map(RatisTypes::toPeer)
+                        .toList()));
+    }
+
+    RaftLog getLog(int serverIndex) throws IOException {
+        return servers.get(serverIndex).getDivision(groupId).getRaftLog();
+    }
+
+    public boolean isLeader(int serverIndex) throws IOException {
+        return servers.get(serverIndex).getDivision(groupId).getInfo().isLeaderReady();
+    }
+
+    public CompletableFuture<RaftClientReply> submitRequest(int serverIndex, RaftClientRequest.Type type)
+            throws IOException {
+        return submitRequest(serverIndex, type, "request");
+    }
+
+    CompletableFuture<RaftClientReply> submitRequest(int serverIndex, RaftClientRequest.Type type, String text)
+            throws IOException {
+        RaftServer server = servers.get(serverIndex);
+        return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(ClientId.randomId())
+                .setServerId(server.getId())
+                .setGroupId(groupId)
+                .setCallId(CallId.getAndIncrement())
+                .setType(type)
+                .setMessage(Message.valueOf(text))
+                .build());
+    }
+
+    /** Returns the thread on which the leader replicates to the follower {@code name}. */
+    Thread getAppenderThread(String name) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().contains(groupId + "->" + name + "@"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public void close() throws IOException {
+        followerFlush.complete(null);
+        followerApplication.complete(null);
+        for (RaftServer server : servers) {
+            server.close();
+        }
+        loop.close();
+    }
+
+    private static Voter createVoter(String name) {
+        return Voter.createFounder(new MemberAddress(name, "127.0.0.1", 1, 2, 3));
+    }
+
+    private RaftServer createServer(Voter voter, List<Voter> initialVoters) throws IOException {
+        RaftProperties properties = RatisSettings.createProperties(directory.resolve(voter.name()));
+        RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
+        if (voter.name().equals(FIRST_NAME)) {
+            TimeDuration never = TimeDuration.valueOf(1, TimeUnit.HOURS);
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+                    properties, TimeDuration.valueOf(100, TimeUnit.MILLISECONDS));
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, TimeDuration.ONE_SECOND);
+            RaftServerConfigKeys.Rpc.setTimeoutMax(properties, never);
+            RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, never);
+        }
+        VotingGate gate = new VotingGate();
+        gate.setBound(new VotingGate.Bound(0, EntryId.NONE));
+        Transport transport = (target, lane, request, timeoutNanos, handler) -> {
+            if (handlers.containsKey(target.name()) && filter.isDelivered(voter.name(), target.name(), lane)) {
+                handlers.get(target.name()).handleRequest(request, handler);
+            } else {
+                loop.schedule(timeoutNanos, () -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped")));
+            }
+        };
+        RatisRpc rpc = new RatisRpc(voter, new MemberClient(loop, transport), gate);
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(RatisTypes.toPeer(voter).getId())
+                .setGroup(RaftGroup.valueOf(
+                        groupId, initialVoters.stream().map(RatisTypes::toPeer).toList()))
+                .setProperties(properties)
+                .setParameters(RatisRpcType.createParameters(rpc))
+                .setStateMachine(new BaseStateMachine() {
+                    @Override
+                    public CompletableFuture<Void> flush(long logIndex) {
+                        return voter.name().equals(FIRST_NAME)
+                                ? CompletableFuture.completedFuture(null)
+                                : followerFlush;
+                    }
+
+                    @Override
+                    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+                        if (!voter.name().equals(FIRST_NAME)) {
+                            followerApplication.join();
+                        }
+                        return super.applyTransaction(transaction);
+                    }
+
+                    @Override
+                    public CompletableFuture<Message> query(Message request) {
+                        return CompletableFuture.completedFuture(Message.valueOf(
+                                Long.toString(getLastAppliedTermIndex().getIndex())));
+                    }
+                })
+                .build();
+        MemberCallHandler.Service service =
+                call -> new MemberReply.Payload(rpc.handleCall(server, (MemberRequest.CallRatis) call));
+        handlers.put(voter.name(), new MemberCallHandler(loop, Thread::startVirtualThread, service));
+        return server;
+    }
+}
