@@ -32,7 +32,7 @@ enum SeededDefect {
     CURSOR_PASSES_MISSING_BLOB("node.sync.LogPuller", "source.hasGap |= !holdsEveryBlob", "source.hasGap |= false"),
     PULL_OVERTAKES_FSYNC(
             "node.sync.LogServer",
-            "context.store().awaitWrites(result -> responder.accept(readPages(",
+            "context.store().awaitWrites(() -> responder.accept(readPages(",
             "context.loop().execute(() -> responder.accept(readPages("),
     RELEASE_WITHOUT_CONFIRMATION(
             "node.sync.Releaser", "if (page.entries().isEmpty() && page.isAtEnd())", "if (page.isAtEnd())"),

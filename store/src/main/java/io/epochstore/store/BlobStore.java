@@ -52,10 +52,10 @@ public interface BlobStore {
     Upload beginUpload(Digest digest, long size);
 
     /**
-     * Succeeds once every append and commit that was ordered before this call has completed: it is durable and listed, or
-     * it has failed. Costs no disk access if there is none.
+     * Runs {@code callback} once every append and commit that was ordered before this call has completed: it is durable and
+     * listed, or it has failed. Costs no disk access if there is none.
      */
-    void awaitWrites(Consumer<WriteResult> callback);
+    void awaitWrites(Runnable callback);
 
     /**
      * Returns up to {@code maxCount} entries after {@code cursor}, or from the beginning if the log lacks that position.

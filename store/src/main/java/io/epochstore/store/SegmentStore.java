@@ -186,8 +186,8 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public void awaitWrites(Consumer<WriteResult> callback) {
-        commits.awaitWrites(() -> callback.accept(WriteResult.OK));
+    public void awaitWrites(Runnable callback) {
+        commits.awaitWrites(callback);
     }
 
     @Override

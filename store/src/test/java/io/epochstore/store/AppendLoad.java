@@ -58,7 +58,7 @@ final class AppendLoad {
     List<Long> stopOpenLoop() {
         return fixture.awaitResult(callback -> {
             isStopped = true;
-            fixture.store.awaitWrites(_ -> callback.accept(latenciesNanos));
+            fixture.store.awaitWrites(() -> callback.accept(latenciesNanos));
         });
     }
 

@@ -71,8 +71,9 @@ final class SegmentStoreTest {
         assertThat(fixture.store.getCopyState(blob.digest())).isEqualTo(CopyState.PENDING);
         assertThat(fixture.listLog(blob.getPartition(), LogPosition.START)).isEmpty();
         assertThat(fixture.readBlob(blob)).isEqualTo(ReadResult.Miss.ABSENT);
-        assertThat(fixture.<WriteResult>awaitResult(fixture.store::awaitWrites)).isEqualTo(WriteResult.OK);
-        assertThat(results).containsExactly(WriteResult.OK, WriteResult.OK);
+        List<WriteResult> resultsAtFence =
+                fixture.awaitResult(callback -> fixture.store.awaitWrites(() -> callback.accept(List.copyOf(results))));
+        assertThat(resultsAtFence).containsExactly(WriteResult.OK, WriteResult.OK);
         assertThat(fixture.listLog(blob.getPartition(), LogPosition.START)).containsExactly(blob.digest());
     }
 

@@ -161,7 +161,7 @@ public final class ReadHandler {
             } else if (attemptCount == MAX_ATTEMPTS) {
                 fail(ErrorCode.UNAVAILABLE, "is " + state);
             } else {
-                context.store().awaitWrites(result -> readCopy());
+                context.store().awaitWrites(this::readCopy);
             }
         }
 

@@ -94,7 +94,7 @@ public final class WriteHandler {
                 uploads.abortUpload(request.uploadId());
                 beginAcknowledgment(request.epoch(), 0, true, responder).accept(WriteResult.OK);
             } else if (state == CopyState.PENDING) {
-                context.store().awaitWrites(result -> handleCommit(request, responder));
+                context.store().awaitWrites(() -> handleCommit(request, responder));
             } else {
                 ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
                 if (upload == null) {

@@ -37,7 +37,7 @@ final class BatchTransfer {
                     .filter(this::isNeeded)
                     .toList();
             if (digests.isEmpty()) {
-                route.context().store().awaitWrites(writeResult -> countdown.decrement());
+                route.context().store().awaitWrites(countdown::decrement);
                 return;
             }
             route.sendRequest(new FetchBlobs(digests), response -> {

@@ -110,7 +110,7 @@ public final class BlobFetcher {
      */
     void fetchBlobs(
             int partition, List<LogPage.Entry> entries, int firstSourceId, boolean isRepair, Runnable callback) {
-        var countdown = new Countdown(() -> context.store().awaitWrites(result -> callback.run()));
+        var countdown = new Countdown(() -> context.store().awaitWrites(callback));
         Set<Job> jobs = new LinkedHashSet<>();
         Job batch = null;
         for (LogPage.Entry entry : entries) {

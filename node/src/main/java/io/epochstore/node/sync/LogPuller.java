@@ -131,7 +131,7 @@ public final class LogPuller {
             // This node is a source for itself, behind the same fence as any other.
             NodeInfo self = view.getSelf();
             context.store()
-                    .awaitWrites(result ->
+                    .awaitWrites(() ->
                             changed.forEach(sync -> recordEvidence(sync, self.id(), self.incarnation(), map.epoch())));
         }
     }

@@ -73,7 +73,7 @@ public final class LogServer {
             long fenceEpoch = view.getReportedEpoch();
             long incarnation = view.getSelf().incarnation();
             // The fence: no write of an older epoch is accepted from now on, and those accepted so far get listed.
-            context.store().awaitWrites(result -> responder.accept(readPages(request, fenceEpoch, incarnation)));
+            context.store().awaitWrites(() -> responder.accept(readPages(request, fenceEpoch, incarnation)));
         });
     }
 

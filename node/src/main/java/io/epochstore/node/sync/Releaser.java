@@ -56,7 +56,7 @@ public final class Releaser {
             if (needsScan && queuedPartitions.isEmpty() && context.view().hasPlacement()) {
                 needsScan = false;
                 // The store does not list a partition whose only blobs are still pending.
-                context.store().awaitWrites(result -> scanPartitions());
+                context.store().awaitWrites(this::scanPartitions);
             }
             startChecks();
         });
@@ -145,7 +145,7 @@ public final class Releaser {
                         context.view().getMap().getAssignment(partition).current());
                 checks.put(partition, check);
                 // No write is accepted for an unnamed partition, so after this barrier its log is final.
-                context.store().awaitWrites(result -> check.confirmNextPage(LogPosition.START));
+                context.store().awaitWrites(() -> check.confirmNextPage(LogPosition.START));
             }
         }
     }
