@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The client protocol on one {@link EventLoop}, with callbacks. Applications use {@link EpochstoreClient}; the HTTP gateway,
@@ -45,10 +44,6 @@ public final class ProtocolClient {
     /** Returns the epoch of the client's map, or 0 if it has none. */
     public long getEpoch() {
         return context.getRouter().getEpoch();
-    }
-
-    public @Nullable ClusterMap findMap() {
-        return context.getRouter().findMap();
     }
 
     /** Adopts {@code map} if it is newer, which saves a client inside a storage node from fetching it. */

@@ -112,7 +112,7 @@ class ReadTest {
 
         for (int index = 0; index < 20; index++) {
             ProtocolClient client = cluster.createClient("reader-" + index, new ClientConfig(cluster.endpoints));
-            client.adoptMap(cluster.client.findMap());
+            client.adoptMap(cluster.getMap());
             assertFound(cluster.await(callback -> client.get(digest, callback)), content);
         }
 

@@ -53,6 +53,10 @@ final class ScriptedCluster {
         client.adoptMap(map);
     }
 
+    ClusterMap getMap() {
+        return map;
+    }
+
     /** Returns another client, which has no map. */
     ProtocolClient createClient(String name, ClientConfig config) {
         SimulatedLoop loop = scheduler.createLoop();

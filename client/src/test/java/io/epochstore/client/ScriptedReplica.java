@@ -117,7 +117,7 @@ final class ScriptedReplica implements RequestHandler {
                 yield readRange(new Read(epoch, digest, 0, isLarge ? 0 : Limits.MAX_INLINE_BYTES));
             }
             case Read read -> readRange(read);
-            case Put put -> writeBlob(put.epoch(), put.digest(), put.content());
+            case Put put -> writeBlob(put.epoch(), put.digest(), put.payload().toArray());
             case Commit commit ->
                 writeBlob(
                         commit.epoch(),
@@ -170,7 +170,8 @@ final class ScriptedReplica implements RequestHandler {
                 && chunk.offset() / Limits.CHUNK_BYTES >= Limits.UPLOAD_WINDOW_CHUNKS) {
             return new Failure(ErrorCode.CONTENT_NEEDED, "dropped");
         }
-        uploads.computeIfAbsent(chunk.uploadId(), _ -> new TreeMap<>()).put(chunk.offset(), chunk.content());
+        uploads.computeIfAbsent(chunk.uploadId(), _ -> new TreeMap<>())
+                .put(chunk.offset(), chunk.payload().toArray());
         return Response.DONE;
     }
 

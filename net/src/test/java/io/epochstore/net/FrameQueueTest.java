@@ -71,7 +71,7 @@ class FrameQueueTest {
 
     private static Response.Blob createBlob(int size) {
         byte[] content = createContent(size);
-        return new Response.Blob(Digest.compute(content), content);
+        return new Response.Blob(Digest.compute(content), new Payload(content));
     }
 
     private static byte[] createContent(int size) {

@@ -33,8 +33,10 @@ final class RpcFixture implements AutoCloseable {
     static final Digest DIGEST = new Digest(1, 2, 3, 4);
 
     /** Returns the content of a {@link Put}, and answers anything else with {@link Done}. */
-    static final RequestHandler ECHO_HANDLER = (request, responder) ->
-            responder.accept(request instanceof Put put ? new Content(put.epoch(), 0, put.content()) : Response.DONE);
+    static final RequestHandler ECHO_HANDLER = (request, responder) -> responder.accept(
+            request instanceof Put put
+                    ? new Content(put.epoch(), 0, put.payload().toArray())
+                    : Response.DONE);
 
     final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
     final NettyEventLoop serverLoop = new NettyEventLoop("server", uncaughtExceptions::add);

@@ -239,7 +239,7 @@ class RpcTest {
         assertThat(responses).allMatch(response -> response.join().equals(Response.DONE));
         assertThat(receivedDigests)
                 .isEqualTo(chunks.stream()
-                        .map(chunk -> Digest.compute(chunk.content()))
+                        .map(chunk -> Digest.compute(chunk.payload().toArray()))
                         .toList());
         fixture.serverLoop.close();
         assertFailure(

@@ -8,14 +8,7 @@ public sealed interface ReadResult {
      * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end. The
      * receiver gets one reference to {@code payload}.
      */
-    record Found(long size, Payload payload) implements ReadResult {
-        /** Returns the content as an array, and releases {@code payload}. */
-        public byte[] bytes() {
-            byte[] bytes = payload.toArray();
-            payload.release();
-            return bytes;
-        }
-    }
+    record Found(long size, Payload payload) implements ReadResult {}
 
     /** Why there are no bytes. */
     enum Miss implements ReadResult {

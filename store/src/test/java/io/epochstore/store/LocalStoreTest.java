@@ -66,7 +66,7 @@ final class LocalStoreTest {
         int offset = size - Limits.CHUNK_BYTES;
         try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
             assertThat(writeBlobs(fixture, List.of(blob))).containsOnly(WriteResult.OK);
-            assertThat(((ReadResult.Found) readChunk(fixture, blob, offset)).bytes())
+            assertThat(StoreFixture.takeBytes((ReadResult.Found) readChunk(fixture, blob, offset)))
                     .isEqualTo(Arrays.copyOfRange(blob.content(), offset, size));
             fixture.store.enableFileRanges();
             Payload payload = ((ReadResult.Found) readChunk(fixture, blob, offset)).payload();
@@ -110,6 +110,6 @@ final class LocalStoreTest {
     private static boolean isReadable(RealStoreFixture fixture, TestBlob blob) {
         ReadResult result =
                 fixture.awaitResult(callback -> fixture.store.readBlob(blob.digest(), 0, Integer.MAX_VALUE, callback));
-        return result instanceof ReadResult.Found found && Arrays.equals(found.bytes(), blob.content());
+        return result instanceof ReadResult.Found found && Arrays.equals(StoreFixture.takeBytes(found), blob.content());
     }
 }

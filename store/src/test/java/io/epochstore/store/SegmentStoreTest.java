@@ -54,7 +54,8 @@ final class SegmentStoreTest {
                 ReadResult.Found found = (ReadResult.Found) fixture.readRange(blob, offset, maxLength);
 
                 assertThat(found.size()).isEqualTo(size);
-                assertThat(Arrays.mismatch(found.bytes(), expected)).isEqualTo(-1);
+                assertThat(Arrays.mismatch(StoreFixture.takeBytes(found), expected))
+                        .isEqualTo(-1);
             }
         }
     }

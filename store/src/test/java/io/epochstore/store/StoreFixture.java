@@ -102,12 +102,19 @@ final class StoreFixture {
         return awaitResult(callback -> store.readBlob(blob.digest(), offset, maxLength, callback));
     }
 
+    /** Returns the content as an array, and releases the payload. */
+    static byte[] takeBytes(ReadResult.Found found) {
+        byte[] bytes = found.payload().toArray();
+        found.payload().release();
+        return bytes;
+    }
+
     /** Returns whether the blob can be read, and fails if it has wrong bytes. */
     boolean isReadable(TestBlob blob) {
         if (!(readBlob(blob) instanceof ReadResult.Found found)) {
             return false;
         }
-        assertThat(Arrays.mismatch(found.bytes(), blob.content()))
+        assertThat(Arrays.mismatch(takeBytes(found), blob.content()))
                 .as("first wrong byte")
                 .isEqualTo(-1);
         return true;

@@ -127,8 +127,10 @@ class DiskFormatTest {
             ReadResult result =
                     awaitResult(callback -> store.readBlob(digest, chunkOffset, Limits.CHUNK_BYTES, callback));
             assertThat(result).as("the read of digest=%s", digest).isInstanceOf(ReadResult.Found.class);
-            hasher.update(((ReadResult.Found) result).bytes());
-            size = ((ReadResult.Found) result).size();
+            ReadResult.Found found = (ReadResult.Found) result;
+            hasher.update(found.payload().toArray());
+            found.payload().release();
+            size = found.size();
         }
         return Digest.fromBytes(hasher.digest());
     }

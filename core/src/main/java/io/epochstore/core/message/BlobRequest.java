@@ -44,10 +44,6 @@ public sealed interface BlobRequest extends Request {
             this(epoch, digest, new Payload(content));
         }
 
-        public byte[] content() {
-            return payload.toArray();
-        }
-
         @Override
         public void forEachPayload(Consumer<Payload> action) {
             action.accept(payload);
@@ -76,10 +72,6 @@ public sealed interface BlobRequest extends Request {
             implements Write, PayloadCarrier {
         public StageChunk(long uploadId, Digest digest, long size, long offset, byte[] content) {
             this(uploadId, digest, size, offset, new Payload(content));
-        }
-
-        public byte[] content() {
-            return payload.toArray();
         }
 
         @Override

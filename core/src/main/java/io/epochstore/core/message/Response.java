@@ -101,10 +101,6 @@ public sealed interface Response {
 
     /** A whole blob. */
     record Blob(Digest digest, Payload payload) {
-        public Blob(Digest digest, byte[] content) {
-            this(digest, new Payload(content));
-        }
-
         public byte[] content() {
             return payload.toArray();
         }
