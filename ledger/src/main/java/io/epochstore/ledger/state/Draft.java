@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.settings.Settings;
@@ -70,6 +71,12 @@ final class Draft {
     NodeInfo getNode(int nodeId) {
         NodeInfo changed = nodes.get(nodeId);
         return changed != null ? changed : base.map().getNode(nodeId);
+    }
+
+    long countFailedNodes(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(id -> getNode(id).health() == NodeHealth.FAILED)
+                .count();
     }
 
     void putNode(NodeInfo node) {

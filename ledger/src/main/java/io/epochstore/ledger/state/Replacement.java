@@ -2,7 +2,6 @@ package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
@@ -63,18 +62,13 @@ final class Replacement {
         ReplicaSet ended =
                 ReplicaSet.create(old.listNodeIds(), old.startEpoch(), draft.getEpoch(), old.isLossDeclared());
         // A set that still has two failed members can save nothing, so the declared loss extends to it.
-        boolean isLossDeclared = old.isLossDeclared() && countFailed(draft, newMemberIds) >= ReplicaSet.WRITE_QUORUM;
+        boolean isLossDeclared =
+                old.isLossDeclared() && draft.countFailedNodes(newMemberIds) >= ReplicaSet.WRITE_QUORUM;
         List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
         previous.add(ended);
         ReplicaSet current = ReplicaSet.create(newMemberIds, draft.getEpoch(), 0, isLossDeclared);
         draft.putAssignment(partition, Assignments.withSets(assignment, current, previous));
         return ended;
-    }
-
-    private static long countFailed(Draft draft, List<Integer> nodeIds) {
-        return nodeIds.stream()
-                .filter(id -> draft.getNode(id).health() == NodeHealth.FAILED)
-                .count();
     }
 
     static Transition applyMoves(Draft draft, Command.ApplyMoves command) {

@@ -1,7 +1,6 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +49,6 @@ public final class ReplacementGate {
     }
 
     private static boolean haveAllFailed(Draft draft, ReplicaSet set) {
-        return set.listNodeIds().stream().allMatch(id -> draft.getNode(id).health() == NodeHealth.FAILED);
+        return draft.countFailedNodes(set.listNodeIds()) == ReplicaSet.SIZE;
     }
 }
