@@ -33,10 +33,16 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's replication to one follower, on a thread of its own, with one batch of entries in flight.
  *
- * <p>It differs from Ratis's default appender in four ways. Heartbeats continue while the follower waits for its fsync,
- * so a slow disk does not depose the leader. It resumes wherever the follower's log ends, even below the match index, as
- * after a restart with an old disk. It announces a new commit index at once. And it lets a new member become a voter only
- * when that has nearly applied the log.
+ * <p>It differs from Ratis's default appender in these ways:
+ *
+ * <ul>
+ *   <li>Heartbeats continue while the follower waits for its fsync, so a slow disk does not depose the leader.
+ *   <li>It resumes wherever the follower's log ends, even below the match index, as after a restart with an old disk.
+ *   <li>It reads its own batches, and retries after an unreadable snapshot. Either failure ends the default appender,
+ *       which Ratis does not restart for a joining member.
+ *   <li>It announces a new commit index at once.
+ *   <li>It delays the {@link Promotion} of a new member.
+ * </ul>
  */
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
@@ -176,11 +182,7 @@ final class FollowerAppender extends LogAppenderBase {
                 ? reply.getMatchIndex()
                 : Math.min(reply.getFollowerCommit(), follower.getNextIndex() - 1);
         follower.updateNextIndex(matchIndex + 1);
-        if (request.getInitializing()) {
-            // Ratis promotes a new member by its match index, but P9 counts a member only once it has applied the log.
-            matchIndex = Math.min(matchIndex, reply.getFollowerCommit() + RatisSettings.MAX_JOINING_LAG_ENTRIES);
-        }
-        if (follower.updateMatchIndex(matchIndex)) {
+        if (follower.updateMatchIndex(Promotion.limitMatchIndex(request, reply, matchIndex))) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());

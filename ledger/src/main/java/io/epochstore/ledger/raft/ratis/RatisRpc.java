@@ -35,7 +35,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Carries Ratis's messages over the cluster's own RPC, and so under its TLS and its cluster ID check. Every message
@@ -80,14 +79,9 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
             }
             case APPEND_ENTRIES -> {
                 AppendEntriesRequestProto request =
-                        deferElections(server, AppendEntriesRequestProto.parseFrom(call.message()));
+                        Promotion.deferElections(server, AppendEntriesRequestProto.parseFrom(call.message()));
                 gate.checkLeader(request.getLeaderTerm());
-                if (request.getEntriesCount() == 0) {
-                    yield appendToLog(server, request);
-                }
-                synchronized (logWriteLock) {
-                    yield appendToLog(server, request);
-                }
+                yield Promotion.limitFollowerCommit(server, request, appendToLog(server, request));
             }
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.message());
@@ -100,34 +94,14 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         return reply.toByteArray();
     }
 
-    /**
-     * Keeps a new member's election timer from starting until its own log names it as a voter. The leader may promote it
-     * earlier, and Ratis closes a server whose timer expires outside its configuration.
-     */
-    private static AppendEntriesRequestProto deferElections(RaftServer server, AppendEntriesRequestProto request)
+    private AppendEntriesReplyProto appendToLog(RaftServer server, AppendEntriesRequestProto request)
             throws IOException {
-        return getDivision(server, request).getRaftConf().getPeer(server.getId()) == null
-                ? request.toBuilder().setInitializing(true).build()
-                : request;
-    }
-
-    /** A new member reports as committed only what it has applied, since {@link FollowerAppender} promotes it by that. */
-    private static AppendEntriesReplyProto appendToLog(RaftServer server, AppendEntriesRequestProto request)
-            throws IOException {
-        AppendEntriesReplyProto reply = server.appendEntries(request);
-        if (!request.getInitializing()) {
-            return reply;
+        if (request.getEntriesCount() == 0) {
+            return server.appendEntries(request);
         }
-        long appliedIndex = getDivision(server, request).getInfo().getLastAppliedIndex();
-        return reply.toBuilder()
-                .setFollowerCommit(Math.min(reply.getFollowerCommit(), appliedIndex))
-                .build();
-    }
-
-    private static RaftServer.Division getDivision(RaftServer server, AppendEntriesRequestProto request)
-            throws IOException {
-        return server.getDivision(
-                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+        synchronized (logWriteLock) {
+            return server.appendEntries(request);
+        }
     }
 
     /** Tells the followers the leader's commit index now, not with the next periodic heartbeat. */

@@ -22,9 +22,6 @@ final class RatisSettings {
     /** A snapshot is taken every so many entries, which bounds the log's disk space and the replay at a start. */
     static final int SNAPSHOT_INTERVAL_ENTRIES = 1024;
 
-    /** How many committed entries a new member may lack when it becomes a voter, and how many more it may have yet to apply. */
-    static final int MAX_JOINING_LAG_ENTRIES = 32;
-
     /** The largest entry, batch of entries or snapshot chunk. Leaves room in a request frame for the headers. */
     static final int MAX_MESSAGE_BYTES = Limits.MAX_REQUEST_FRAME_BYTES - (64 << 10);
 
@@ -52,7 +49,7 @@ final class RatisSettings {
         // By default Ratis closes the server after a pause of 60 s. A pause is no danger to Raft.
         properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, convertDuration(Duration.ofDays(3650)));
         // By default a new member becomes a voter up to 1,000 entries behind, and cannot vote until it has those.
-        RaftServerConfigKeys.setStagingCatchupGap(properties, MAX_JOINING_LAG_ENTRIES);
+        RaftServerConfigKeys.setStagingCatchupGap(properties, Promotion.MAX_LAG_ENTRIES);
         RaftServerConfigKeys.setStagingTimeout(properties, convertDuration(Duration.ofSeconds(5)));
         // No proposal is ever retried.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, convertDuration(Duration.ofSeconds(1)));

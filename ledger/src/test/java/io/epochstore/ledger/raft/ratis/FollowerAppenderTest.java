@@ -51,7 +51,7 @@ class FollowerAppenderTest {
     void promotesANewMemberOnlyOnceItHasAppliedTheLog(@TempDir Path directory) throws Exception {
         try (InMemoryGroup group = new InMemoryGroup(directory)) {
             CompletableFuture<Void> application = group.stallFollowerStateMachines();
-            int lastIndex = 3 * RatisSettings.MAX_JOINING_LAG_ENTRIES;
+            int lastIndex = 3 * Promotion.MAX_LAG_ENTRIES;
             for (int index = 1; index <= lastIndex; index++) {
                 group.submitRequest(0, RaftClientRequest.writeRequestType()).get();
             }
