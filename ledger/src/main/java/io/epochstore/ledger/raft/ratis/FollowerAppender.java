@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -103,9 +104,7 @@ final class FollowerAppender extends LogAppenderBase {
                 isFollowerResponding = true;
                 LOG.info("follower={} accepts entries", getFollowerId());
             }
-        } catch (IOException | IllegalStateException e) {
-            // Ratis throws the latter if it cannot read a snapshot. It would not restart the appender of a joining
-            // member.
+        } catch (IOException e) {
             if (isFollowerResponding && isRunning()) {
                 isFollowerResponding = false;
                 LOG.warn("follower={} does not accept entries: {}", getFollowerId(), e.getMessage());
@@ -197,9 +196,11 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
-        for (InstallSnapshotRequestProto chunk :
-                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-            InstallSnapshotReplyProto reply = rpc.installSnapshot(chunk);
+        Iterator<InstallSnapshotRequestProto> chunks = newInstallSnapshotRequests(
+                        UUID.randomUUID().toString(), snapshot)
+                .iterator();
+        while (chunks.hasNext()) {
+            InstallSnapshotReplyProto reply = rpc.installSnapshot(readNextChunk(chunks));
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
                 throw reportHigherTerm(reply.getTerm());
             }
@@ -214,6 +215,19 @@ final class FollowerAppender extends LogAppenderBase {
         getFollower().setSnapshotIndex(snapshot.getIndex());
         getFollower().setAttemptedToInstallSnapshot();
         LOG.info("follower={} has the snapshot of index={}", getFollowerId(), snapshot.getIndex());
+    }
+
+    /** Unwraps the failure to read a snapshot, such as one that a newer snapshot has replaced. */
+    private static InstallSnapshotRequestProto readNextChunk(Iterator<InstallSnapshotRequestProto> chunks)
+            throws IOException {
+        try {
+            return chunks.next();
+        } catch (IllegalStateException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw new IOException("cannot read the snapshot: " + cause, e);
+            }
+            throw e;
+        }
     }
 
     private IOException reportHigherTerm(long followerTerm) {

@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -98,6 +101,44 @@ class FollowerAppenderTest {
 
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == lastIndex);
             assertThat(appender.isAlive()).isTrue();
+        }
+    }
+
+    @Test
+    void retriesAfterAnUnreadableSnapshotOfAJoiningMember(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            SnapshotInfo missingSnapshot =
+                    new SingleFileSnapshotInfo(new FileInfo(directory.resolve("missing"), null), 1, 0);
+            AtomicInteger lookupCount = new AtomicInteger();
+            group.setAppenderSnapshot("d", () -> lookupCount.incrementAndGet() <= 3 ? missingSnapshot : null);
+
+            CompletableFuture<RaftClientReply> change = group.addVoter("d");
+
+            assertThat(change).succeedsWithin(InMemoryGroup.TIMEOUT).matches(RaftClientReply::isSuccess);
+            assertThat(lookupCount).hasValueGreaterThan(3);
+        }
+    }
+
+    @Test
+    void leavesAnyOtherIllegalStateToRatisWhichRestartsTheAppender(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
+            Thread appender = group.getAppenderThread("b");
+
+            group.setAppenderSnapshot("b", () -> {
+                if (Thread.currentThread().equals(appender)) {
+                    throw new IllegalStateException("injected failure");
+                }
+                return null;
+            });
+
+            assertThat(appender.join(InMemoryGroup.TIMEOUT))
+                    .as("the appender has ended")
+                    .isTrue();
+            long index = group.submitRequest(0, RaftClientRequest.writeRequestType())
+                    .get()
+                    .getLogIndex();
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == index);
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
@@ -37,9 +38,11 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three Ratis servers with the ledger's RPC and settings, whose calls a test can drop. The first one is the leader and,
@@ -63,6 +66,7 @@ public final class InMemoryGroup implements AutoCloseable {
     private final NettyEventLoop loop = new NettyEventLoop("in-memory-group", Throwable::printStackTrace);
     private volatile CompletableFuture<Void> followerFlush = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> followerApplication = CompletableFuture.completedFuture(null);
+    private volatile Supplier<@Nullable SnapshotInfo> appenderSnapshot = () -> null;
     private volatile CallFilter filter = (sender, target, lane) -> sender.equals(FIRST_NAME);
 
     public InMemoryGroup(Path directory) throws IOException {
@@ -76,6 +80,11 @@ public final class InMemoryGroup implements AutoCloseable {
 
     public void setFilter(CallFilter newFilter) {
         filter = newFilter;
+    }
+
+    /** Has {@code supplier} answer whenever the leader's appender for the follower {@code name} looks for a snapshot. */
+    void setAppenderSnapshot(String name, Supplier<@Nullable SnapshotInfo> supplier) {
+        appenderSnapshot = () -> isAppenderThread(Thread.currentThread(), name) ? supplier.get() : null;
     }
 
     /** Holds the followers' log flushes until the returned future is completed. */
@@ -135,7 +144,7 @@ public final class InMemoryGroup implements AutoCloseable {
     /** Returns the thread on which the leader replicates to the follower {@code name}. */
     Thread getAppenderThread(String name) {
         return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().contains(groupId + "->" + name + "@"))
+                .filter(thread -> isAppenderThread(thread, name))
                 .findFirst()
                 .orElseThrow();
     }
@@ -148,6 +157,10 @@ public final class InMemoryGroup implements AutoCloseable {
             server.close();
         }
         loop.close();
+    }
+
+    private boolean isAppenderThread(Thread thread, String followerName) {
+        return thread.getName().contains(groupId + "->" + followerName + "@");
     }
 
     private static Voter createVoter(String name) {
@@ -182,6 +195,11 @@ public final class InMemoryGroup implements AutoCloseable {
                 .setProperties(properties)
                 .setParameters(RatisRpcType.createParameters(rpc))
                 .setStateMachine(new BaseStateMachine() {
+                    @Override
+                    public @Nullable SnapshotInfo getLatestSnapshot() {
+                        return appenderSnapshot.get();
+                    }
+
                     @Override
                     public CompletableFuture<Void> flush(long logIndex) {
                         return voter.name().equals(FIRST_NAME)
