@@ -8,6 +8,7 @@ import io.epochstore.ledger.view.HealthCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +63,28 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
                 members);
     }
 
-    /** Returns {@code LEDGER_MEMBER_DOWN} if a member does not count toward the majority. */
     List<HealthCheck> listHealthChecks() {
+        return Stream.concat(checkMemberCount().stream(), checkMemberRoles().stream())
+                .toList();
+    }
+
+    /** Returns {@code LEDGER_NOT_REDUNDANT} if the majority needs every member. A joining member knows no members yet. */
+    private Optional<HealthCheck> checkMemberCount() {
+        long memberCount = members.stream().map(Member::name).distinct().count();
+        if (memberCount == 0 || memberCount >= VoterSet.MIN_REDUNDANT_VOTER_COUNT) {
+            return Optional.empty();
+        }
+        return Optional.of(new HealthCheck(
+                "LEDGER_NOT_REDUNDANT",
+                HealthCheck.Severity.WARNING,
+                "the ledger has %d member(s) and tolerates no failure".formatted(memberCount),
+                "Start members with empty directories, and add them with `epochstore ledger members --add` until there are %d."
+                        .formatted(VoterSet.MIN_REDUNDANT_VOTER_COUNT),
+                List.of()));
+    }
+
+    /** Returns {@code LEDGER_MEMBER_DOWN} if a member does not count toward the majority. */
+    private Optional<HealthCheck> checkMemberRoles() {
         List<String> downNames = members.stream()
                 .filter(member ->
                         member.role().equals(UNREACHABLE) || member.role().equals(STARTING))
@@ -71,9 +92,9 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
                 .distinct()
                 .toList();
         if (downNames.isEmpty()) {
-            return List.of();
+            return Optional.empty();
         }
-        return List.of(new HealthCheck(
+        return Optional.of(new HealthCheck(
                 "LEDGER_MEMBER_DOWN",
                 HealthCheck.Severity.WARNING,
                 "%d ledger member(s) are unreachable or have not caught up".formatted(downNames.size()),

@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Checks and commits changes of the voters, on the leader. Its methods block. */
 final class MembershipChanger {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
-    private static final int MIN_VOTER_COUNT = 3;
     private static final int MAX_VOTER_COUNT = 7;
 
     private final RatisReplica replica;
@@ -99,7 +98,7 @@ final class MembershipChanger {
                     Kind.INVALID_REQUEST,
                     "the ledger would have %d members, expected at most %d".formatted(next.size(), MAX_VOTER_COUNT));
         }
-        if (next.size() < Math.min(MIN_VOTER_COUNT, current.size())) {
+        if (next.size() < Math.min(VoterSet.MIN_REDUNDANT_VOTER_COUNT, current.size())) {
             throw new MembershipException(
                     Kind.UNSAFE,
                     "the ledger would have %d members and tolerate no failure; add the replacement in the same request"

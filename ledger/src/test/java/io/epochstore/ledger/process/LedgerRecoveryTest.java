@@ -45,10 +45,14 @@ class LedgerRecoveryTest {
             waitUntil(() -> assertThat(firstNode.getMap().epoch()).isGreaterThanOrEqualTo(epoch));
             assertThat(epoch).isGreaterThan(lostMap.epoch());
             assertThat(firstNode.getMap().assignments()).isEqualTo(lostMap.assignments());
+            assertThat(ledger.awaitFresh(1, "/v1/cluster").findValuesAsString("code"))
+                    .contains("LEDGER_NOT_REDUNDANT");
 
             String additions = "{'add': ['%s', '%s']}".formatted(ledger.getAddress(2), ledger.getAddress(3));
             ledger.sendChange(1, "POST", "/v1/ledger/members", additions).requireStatus(200);
             ledger.waitUntilReady(2, 3);
+            assertThat(ledger.awaitFresh(1, "/v1/cluster").findValuesAsString("code"))
+                    .doesNotContain("LEDGER_NOT_REDUNDANT");
             ledger.stopMembers(1);
             ledger.startNode("node-4");
             ledger.sendChange(2, "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-4']}")

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * @param oldVoters empty except during a joint change
  */
 public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) {
+    /** The fewest voters that keep a majority after a failure. */
+    public static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
     public List<Voter> listAllVoters() {
         return Stream.concat(voters.stream(), oldVoters.stream()).distinct().toList();
     }
