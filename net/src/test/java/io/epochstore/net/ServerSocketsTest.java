@@ -1,6 +1,5 @@
 package io.epochstore.net;
 
-import static io.epochstore.net.RpcFixture.HOST;
 import static io.epochstore.net.RpcFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +26,10 @@ class ServerSocketsTest {
                             .option(ChannelOption.AUTO_READ, false)
                             .handler(counter)
                             .childHandler(new ChannelInboundHandlerAdapter()),
-                    new InetSocketAddress(HOST, 0));
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             for (int index = 0; index < CONNECTION_COUNT; index++) {
-                new Socket(HOST, ((InetSocketAddress) listener.localAddress()).getPort()).close();
+                new Socket(InetAddress.getLoopbackAddress(), ((InetSocketAddress) listener.localAddress()).getPort())
+                        .close();
             }
 
             listener.config().setAutoRead(true);
