@@ -13,6 +13,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.Forward;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
@@ -30,6 +31,7 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.core.message.Response.Pong;
+import io.epochstore.core.message.Response.Saved;
 import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.RequestHandler;
@@ -124,6 +126,12 @@ final class ScriptedReplica implements RequestHandler {
                         commit.digest(),
                         blobs.getOrDefault(commit.digest(), joinUpload(commit.uploadId())));
             case StageChunk chunk -> stageChunk(chunk);
+            case Forward forward -> {
+                Response response = createResponse(forward.write());
+                yield response instanceof Stored(long epoch, boolean wasPresent)
+                        ? new Saved(epoch, wasPresent)
+                        : response;
+            }
             case CheckDigests check ->
                 new Holdings(
                         catchUp(check.epoch()),

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteTest {
@@ -35,6 +36,23 @@ class WriteTest {
     @AfterEach
     void checkNoOperationLeaks() {
         cluster.waitUntilIdle();
+    }
+
+    /** A put; a commit and a put; a commit, 21 chunks and a commit. A duplicate is one request. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1048576, 2", LARGE_BYTES + ", 23"})
+    void sendsEveryRequestThroughTheForwarder(int size, int expectedRequestCount) {
+        byte[] blob = createContent(size, size);
+        ProtocolClient client =
+                cluster.createClient("forwarding", new ClientConfig(cluster.endpoints).withWriteForwarding(true));
+
+        PutResult first = cluster.await(callback -> client.put(blob, callback));
+        PutResult duplicate = cluster.await(callback -> client.put(blob, callback));
+
+        assertThat(first).isEqualTo(new PutResult.Saved(Digest.compute(blob), size, 1, false));
+        assertThat(duplicate).isEqualTo(new PutResult.Saved(Digest.compute(blob), size, 1, true));
+        assertThat(cluster.countRequests(BlobRequest.Forward.class)).isEqualTo(expectedRequestCount + 1);
+        assertThat(cluster.countRequests(BlobRequest.Write.class)).isZero();
     }
 
     @ParameterizedTest
