@@ -144,11 +144,36 @@ disabled in the source, its test failed.
   the change commits also keeps it from voting, and the joint change may need that vote. Ignoring the order to shut down
   leaves a process that reports itself caught up, is no voter, and no longer asks to become one. A restart inside the
   process repeats what the unit file does.
-- `SegmentStore.getIndexBytes` is now package-private and stays, as the source of the index size in docs/storage.md. Ten
-  small accessors and constructors in `core`, `net`, `store`, `client` and `launcher` also serve only tests.
-- `BlobStore.awaitWrites` passes a result that is always `OK`. Removing it touches every fence, for no change of behavior.
-- `ledger.raft` holds the Ratis adapter, the calls between members and the member's files. Three packages would show
-  that, but would make most of its classes public.
-- `ReadOperation` chooses nodes, hedges, queues and shares reads. `ForwardedWrite` repeats the sequence of `ReplicaWrite`.
-  `MajorityCheck` serves P9 and the fresh epoch of P6, because one probe answers both.
+- `MajorityCheck` serves P9 and the fresh epoch of P6, because one probe answers both.
 - The benchmark and the simulator count copies with code of their own, so that a check does not share the product's mistake.
+
+## The design findings that the complete reading had left
+
+| Was | Now |
+|---|---|
+| `ReadOperation` also chose nodes and shared the reads of hot blobs | `ReplicaSelector`, which is static, and the subclass `HotRead`. Collaborating objects would have cost allocations on every read |
+| `ForwardedWrite` repeated the order of requests and the staging of `ReplicaWrite` | `WriteSequence`. `ReplicaWrite` extends it, so a direct write allocates no further object. A forwarded write, which is off by default, allocates one |
+| `ledger.raft` had four jobs | `raft`, `raft.ratis`, `raft.storage` and `raft.rpc`, without a cycle. Only `raft.ratis` imports Ratis. The price is that most classes of the last three are public. `FreshReads` left `RaftMember` |
+| The promotion of a new member in `RatisRpc` and `FollowerAppender` | `Promotion` |
+| The appender retried after every `IllegalStateException` | Only after one that wraps a failed read of the snapshot |
+| Failed nodes counted in `Replacement` and `ReplacementGate` | `Draft.countFailedNodes` |
+| `BlobStore.awaitWrites` passed `OK`; five accessors served only tests | A `Runnable`; removed |
+| `status` said `OK` for a ledger of one member, and the runbook warned of that | The warning `LEDGER_NOT_REDUNDANT` below three members. Local clusters have three by default, and no test of a smaller one relied on `OK` |
+
+The simulator's traces of seeds 1 to 24 were byte-identical before and after the two changes of the client. None of them staged
+chunks through a forwarder, so `WriteTest` gained that case. Speed was not measured.
+
+### Left as it is
+
+- **`SerialExecutor` logs nothing at shutdown.** The finding was wrong: its only pool has `DiscardPolicy`, and the store drains
+  its tasks before the pools stop.
+- `ReadOperation` keeps hedging, failover and its entry in the windows' queues. All three read and change the same answers on the
+  same ticks, and together they are its one job: when to send the next request.
+- An unexpected exception ends an appender, and Ratis logs it. Ratis restarts the appender of a voter but not that of a joining
+  member, so such a bug would stall a change of members. That was already so for every other unchecked exception.
+- The simulator is a module of its own, and needs these although no server calls them: `StoreOptions.createTiny`,
+  `StoreExecutors.of`, the short `SegmentStore.open`, the short constructor of `NodeConfig`, `StorageNode.findMap`,
+  `ProtocolClient.getEpoch` and `Transition.historyEntry`.
+- `Router.listRoutes` lets a test compare the routes with the OpenAPI document. `SegmentStore.getIndexBytes` is the source of the
+  index size in docs/storage.md. `LocalCluster.getLogFile` and two queries of `AdminClient` serve the tests on real processes,
+  which is one purpose of `launcher`.
