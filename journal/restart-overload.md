@@ -4,7 +4,7 @@
 
 With 11 servers on 5 CPUs at 75% of the peak, the black-box check saw requests time out up to 10 s after a restarted cluster was
 ready. The median request then took 0.1 to 0.3 s, so the overload alone did not explain a failure after 5 s. The earlier guess,
-that restarted nodes need a slow start, was not the cause: four defects each turned a slow second into a timeout.
+that restarted nodes need a slow start, was not the cause: five defects each turned a slow second into a timeout.
 
 ## Method
 
@@ -72,23 +72,42 @@ latencies are the recorder's in those seconds. They include requests to a node t
 One run with 10 ms slices broke `load-answers` instead: it ended with a node in maintenance
 ([black-box-findings.md](black-box-findings.md)).
 
+## The fifth cause: one accepted connection in each iteration
+
+With the four fixes, two nodes that restarted together were still silent for over 10 s, and the writes that needed one of them timed out.
+It appeared when the guest ran at about 70% of its earlier peak rate. Thread dumps showed a loop with 7 to 10% of a CPU, busy with first calls and
+sync, and that was taken for the cause. Two remedies for it gained nothing.
+
+A temporary profile then counted the loop's iterations, and its CPU time by message type. A cold loop made 1 to 5 iterations a second for 7 s, and 7 to 30 after
+that. That is enough to answer within a timeout. But client requests came in bursts, with whole seconds of none, so they were not reaching the loop. `ss -l`
+showed where they were: up to 100 connections stood in the node's accept queue, for up to 28 s.
+
+Netty 4.2's epoll transport stores the descriptor from `accept` as the size of a read, and stops reading when a read is shorter than requested. So it accepts
+one connection in each iteration, although its limit says 16. A node has about 42 clients and peers. Each gives up a silent connection after 2 or 3 s and opens
+another, so the queue grew faster than it drained, and nearly every accepted connection was already closed. `ServerSockets` turns that test off.
+`ServerSocketsTest` gets 1 of 40 connections without the change.
+
+The test: `remove_last_copies`, repeated for 110 s, with seed 7326 at 240,000 ops/s. Each figure is one run, of 2,200 to 3,700 writes. The last three rows
+are from one guest.
+
+| Build | Writes that broke `write-availability` | Writes over 2 s around the first two restarts |
+|---|---|---|
+| Before the four fixes | 6 | |
+| All four fixes | 7; 3 | |
+| ... with one read an iteration on a node's outgoing connections, as before fix 3 | 0; 5; 6 | |
+| ... with at most 4 of sync's responses in an iteration (commit `cfa46b2`, reverted) | 3; 7 | |
+| All four fixes; the last two runs with the profile | 7; 10; 9; 15 | 26; 26; 24; 32 |
+| ... with a limit of 1,024 accepts, a wrong guess: the limit was not what stopped the loop | 8; 17 | 31; 19 |
+| **... and without the test for a short read** | **0; 0** | 4; 4 |
+
+With the fix, no sample of an accept queue exceeded 16, against 100 before. One run of the unchanged build at 340,000 ops/s broke nothing.
+
+The gossip socket's 16 datagrams in an iteration also leave a backlog on a cold node, of up to 93 KB of socket memory. A limit of 256 showed no gain in one pair of runs
+with the faults of the method above at 340,000 ops/s: both passed, and 9 writes took over 2 s with it against 2 without. It was not kept.
+
+Not built, since the cause was elsewhere: returning slots only to a node whose loop has been prompt, and warming a node before it registers.
+
 ## Left
 
-A restarted cluster is still overloaded for about 10 s on such CPUs, and an open loop near the peak loses operations meanwhile.
-
-**Two nodes that restart together can be silent for over 10 s, and the writes that need one of them time out.** This is not fixed. It
-appeared when the guest ran at about 70% of its earlier peak rate. In thread dumps, such a node's loop had 7 to 10% of a CPU and needed
-over 1 s of CPU time, for first calls of every kind and for sync's log pages and blobs. The ledger meanwhile gives the node its slots back.
-
-The test: `remove_last_copies`, repeated for 110 s, with seed 7326 at 240,000 ops/s. Each figure is one run's count of writes that broke
-`write-availability`, of 2,600 to 3,700.
-
-| Build | Broken writes |
-|---|---|
-| Before the four fixes | 6 |
-| All four fixes | 7; 3 |
-| ... with one read an iteration on a node's outgoing connections, as before fix 3 | 0; 5; 6 |
-| ... with at most 4 of sync's responses in an iteration (commit `cfa46b2`, reverted) | 3; 7 |
-
-Not tried: returning slots only to a node whose loop has been prompt for some seconds, warming a node's paths before it registers, and
-the same runs with the servers' ahead-of-time cache, which a deployment has and these runs lack.
+A restarted cluster is still overloaded for 10 s or more on such CPUs, and an open loop near the peak loses operations meanwhile. The first requests to a
+restarted node's own gateway take up to 6 s there. A further fault in those seconds brings some writes close to their 5 s.
