@@ -75,10 +75,15 @@ final class TestLedger implements AutoCloseable {
 
     static TestLedger startFounders(Path directory) throws IOException {
         TestLedger ledger = new TestLedger(directory);
-        ledger.formatFounders();
-        ledger.startMembers(1, 2, 3);
-        ledger.waitUntilReady(1, 2, 3);
-        return ledger;
+        try {
+            ledger.formatFounders();
+            ledger.startMembers(1, 2, 3);
+            ledger.waitUntilReady(1, 2, 3);
+            return ledger;
+        } catch (IOException | RuntimeException e) {
+            ledger.close();
+            throw e;
+        }
     }
 
     static void waitUntil(ThrowingRunnable assertion) {

@@ -75,7 +75,12 @@ public final class InMemoryGroup implements AutoCloseable {
             servers.addFirst(createServer(voter, voters));
             servers.getFirst().start();
         }
-        await().atMost(TIMEOUT).until(() -> isLeader(0));
+        try {
+            await().atMost(TIMEOUT).until(() -> isLeader(0));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
     }
 
     public void setFilter(CallFilter newFilter) {
