@@ -61,3 +61,21 @@ fsync above 0.4 s. The test was not changed.
 `LedgerSecurityTest` failed once: its change arrived between the first election and the commit of epoch 1, and got a final
 `INVALID_STATE`. The leader now answers as if there were no leader yet, which callers retry. The test was not changed, and
 hits this window only by chance; `CoordinatorTest` has a deterministic case.
+
+## Elections that never completed on 2 cores
+
+At `07594dc`, `bin/test` on 2 CPUs failed in 18 of the ledger's tests, which waited 60 s for their first leader, and a second run of them failed too. So did
+`dc52853`, with 15. The first guess was the shared disk, but the same tests passed on it at that time on 20 CPUs.
+
+The module asks for 4 tests at a time. JUnit's fork-join pool adds a thread for each one that blocks, so all ran at once: about 50 members and 900 threads.
+The pool is now capped at 4. No assertion, timeout or fault changed, and an independent review confirmed that.
+
+The failure also showed a limit of the product. Ratis abandons a round of an election after 300 to 600 ms, and never lengthens that. With every fsync
+delayed on 3 members in one JVM, a failover took:
+
+| Delay of an fsync, ms | 0 | 100 | 200 | 300 | 400 | 500 | 600 or 700 |
+|---|---|---|---|---|---|---|---|
+| Failover, s | 0.6 | 1.0 | 1.2 | 1.5 | 1.5 to 2.8 in 3 trials | 4.6; 7.3; 17.0 | None within 25 s, in 4 trials |
+
+An existing leader still served at 700 ms, and service resumed 0.4 s after the delay ended. A backoff is not built: Ratis has no extension point for the
+timeout, and a longer fixed one would slow every failover. docs/ledger.md states the limit.
