@@ -79,3 +79,9 @@ delayed on 3 members in one JVM, a failover took:
 
 An existing leader still served at 700 ms, and service resumed 0.4 s after the delay ended. A backoff is not built: Ratis has no extension point for the
 timeout, and a longer fixed one would slow every failover. docs/ledger.md states the limit.
+
+## A new member's first answer on 2 cores
+
+With that cap, `LedgerMemberTest.replacesADeadMemberWhoseReturnHasNoEffect` failed on 2 CPUs: the leader refused a new member that was listening, as if no process
+were there. It waited 500 ms for the status of a process that had just started beside ten others. That the answer was merely late is inferred, since the member's log
+was not kept. A change of the members now waits 3 s, so a paused member delays it by that long. The test is unchanged.

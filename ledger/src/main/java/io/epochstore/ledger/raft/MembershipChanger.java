@@ -10,6 +10,7 @@ import io.epochstore.ledger.raft.rpc.MembershipException.Kind;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class MembershipChanger {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
     private static final int MAX_VOTER_COUNT = 7;
+
+    /** A new member has just started, and loads its code for the first answer. Its silence is a final refusal. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
     private final RatisReplica replica;
     private final MemberClient client;
@@ -76,7 +80,7 @@ final class MembershipChanger {
     }
 
     private List<Voter> collectResponders(List<MemberAddress> addresses) {
-        return client.collectStatuses(addresses).stream()
+        return client.collectStatuses(addresses, ANSWER_TIMEOUT).stream()
                 .map(MemberStatus::voter)
                 .toList();
     }

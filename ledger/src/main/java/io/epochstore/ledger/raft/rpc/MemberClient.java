@@ -90,13 +90,13 @@ public final class MemberClient {
 
     /** Asks all {@code targets} in parallel, and returns the answers of those that respond. */
     public List<MemberStatus> collectStatuses(Collection<MemberAddress> targets) {
+        return collectStatuses(targets, STATUS_TIMEOUT);
+    }
+
+    public List<MemberStatus> collectStatuses(Collection<MemberAddress> targets, Duration timeout) {
         List<CompletableFuture<Stream<MemberStatus>>> calls = targets.stream()
                 .map(target -> startCall(
-                                target,
-                                Lane.INTERACTIVE,
-                                new MemberRequest.GetStatus(),
-                                MemberStatus.class,
-                                STATUS_TIMEOUT)
+                                target, Lane.INTERACTIVE, new MemberRequest.GetStatus(), MemberStatus.class, timeout)
                         .thenApply(Stream::of)
                         .exceptionally(failure -> Stream.empty()))
                 .toList();
