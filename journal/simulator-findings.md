@@ -12,9 +12,10 @@ fix.
 | 3 | A starting node never registered. Seed 30, `LIVENESS`, as soon as the simulator replaced ledger members. | It learned the ledger's membership once, and then only through heartbeats, which an unregistered node does not send. A new member became the leader meanwhile. | See 4. | `SituationTest.startingNodeRegistersWithLeaderThatJoinedAfterItsStart` |
 | 4 | A node with a committed registration never got its map. Seed 11,172, `LIVENESS`. | It kept polling the leader that had registered it, which had fallen behind and still answered. | The first fix of 3 refreshed the membership after each failed registration, and missed that both bugs have one cause: an unregistered node had no periodic contact with the ledger. It now probes every second. | `SituationTest.startingNodeGetsItsMapWhenTheLeaderThatRegisteredItFallsBehind` |
 | 5 | A former substitute kept its copies until the next epoch, which in a quiet cluster never comes. Seed 11,502, `LIVENESS`. | The release scan ran while the partition's only blobs awaited a slow fsync, and the store lists only durable ones. | The scan waits for pending writes. | `SituationTest.substituteReleasesBlobWhoseFsyncOutlastsItsSet` |
-| 6 | A partition stayed unwritable after all three members of its gate were destroyed and declared lost. Seed 254,920, `LIVENESS`; the only failure of seeds 200,000 to 299,999 at `3327703`. | The gate opened only if one declaration named all three. | It opens when a declaration names one of them and all are `FAILED`. | `ReplicaSetRulesTest.gateOpensWhenItsMembersAreDeclaredLostInSeparateRequests` |
+| 6 | A partition stayed unwritable after all three members of its gate were destroyed and declared lost. Seed 254,920, `LIVENESS`; the only failure of seeds 200,000 to 299,999 at `3327703`. | The gate opened only if one declaration named all three. | It opens when a declaration names one of them and all are `FAILED`. | `ReplicaSetRulesTest.gateOpensWhenItsMembersAreDeclaredLostInSeparateRequestsUntilOneReturns` |
+| 7 | A replacement passed a gate two of whose members were `UP` again, on an old map. The third was really gone, so no answer was wrong. Seed 913,606, `REPLACEMENT_GATE`; the only failure of seeds 820,000 to 919,999 at `07594dc`. | A declaration of loss deleted the gate, so the return of its members could not close it again. | The gate is marked instead, and is open only while none of them has returned. The check is unchanged. | The same test |
 
-All six are outside what the protocol's model covers: declared digests, three lost members, the ledger's membership and
+All seven are outside what the protocol's model covers: declared digests, three lost members, the ledger's membership and
 the store's listing. The model's counterexamples found nothing in the code.
 
 ## Limits that it showed

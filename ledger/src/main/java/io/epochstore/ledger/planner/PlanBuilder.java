@@ -43,7 +43,7 @@ final class PlanBuilder {
         Assignment assignment = layout.getAssignment(partition);
         boolean isReplacement = !assignment.current().contains(nodeId);
         PartitionRecord record = layout.getState().partitionRecords().get(partition);
-        if (isReplacement && !ReplacementGate.isOpen(record, adoptedEpochs)) {
+        if (isReplacement && !ReplacementGate.isOpen(layout.getState().map(), record, adoptedEpochs)) {
             isWaitingForGate = true;
         } else if (!isDecided(partition) && !isFull()) {
             moves.add(new Move(kind, partition, assignment.current().startEpoch(), slot, nodeId));

@@ -109,7 +109,8 @@ final class Replacement {
         boolean isMember = assignment.current().getNodeId(slot) == nodeId;
         boolean canTakeSlot = canJoinSet(draft, nodeId)
                 && (isMember
-                        || (!assignment.current().contains(nodeId) && ReplacementGate.isOpen(record, adoptedEpochs)));
+                        || (!assignment.current().contains(nodeId)
+                                && ReplacementGate.isOpen(draft.getBase().map(), record, adoptedEpochs)));
         boolean canBeNewHolder = canTakeSlot && !record.homeIds().contains(nodeId);
         return switch (move.kind()) {
             case BACKFILL -> isMember && assignment.isDeferred(nodeId);
@@ -134,7 +135,7 @@ final class Replacement {
         if (oldMemberId != move.nodeId()) {
             List<Integer> newMemberIds = Assignments.replaceElement(memberIds, move.slot(), move.nodeId());
             ReplicaSet superseded = supersedeSet(draft, partition, newMemberIds);
-            record = record.withGate(ReplacementGate.findNextGate(draft, superseded));
+            record = record.withGate(ReplacementGate.createGate(draft, superseded));
         }
         draft.putPartitionRecord(partition, record);
 

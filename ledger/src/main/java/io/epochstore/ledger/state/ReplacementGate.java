@@ -1,10 +1,13 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** P4: every way in which a partition's {@link PartitionRecord#gate} closes and opens. */
 public final class ReplacementGate {
@@ -14,15 +17,16 @@ public final class ReplacementGate {
      * Whether the partition may have its next replacement. Until then, all three members of a superseded set could still
      * be at its epoch, and a reader would take their agreement as proof that its map is fresh (P6).
      */
-    public static boolean isOpen(PartitionRecord record, Map<Integer, Long> adoptedEpochs) {
+    public static boolean isOpen(ClusterMap map, PartitionRecord record, Map<Integer, Long> adoptedEpochs) {
         ReplicaSet gate = record.gate();
         return gate == null
+                || (gate.isLossDeclared() && gate.listNodeIds().stream().noneMatch(id -> hasReturned(map, id)))
                 || gate.listNodeIds().stream().anyMatch(id -> adoptedEpochs.getOrDefault(id, 0L) >= gate.endEpoch());
     }
 
     /** Returns the gate after a replacement. Nodes that are declared gone can neither open one nor mislead a reader. */
-    static @Nullable ReplicaSet findNextGate(Draft draft, ReplicaSet superseded) {
-        return superseded.isLossDeclared() && haveAllFailed(draft, superseded) ? null : superseded;
+    static ReplicaSet createGate(Draft draft, ReplicaSet superseded) {
+        return markGate(superseded, superseded.isLossDeclared() && haveAllFailed(draft, superseded));
     }
 
     /** A synced epoch is evidence of adoption that is in the log, so it outlasts the node and the leader. */
@@ -43,9 +47,22 @@ public final class ReplacementGate {
     static void openIfGone(Draft draft, int partition, Set<Integer> nodeIds) {
         PartitionRecord record = draft.getPartitionRecord(partition);
         ReplicaSet gate = record.gate();
-        if (gate != null && gate.listNodeIds().stream().anyMatch(nodeIds::contains) && haveAllFailed(draft, gate)) {
-            draft.putPartitionRecord(partition, record.withGate(null));
+        if (gate != null
+                && !gate.isLossDeclared()
+                && gate.listNodeIds().stream().anyMatch(nodeIds::contains)
+                && haveAllFailed(draft, gate)) {
+            draft.putPartitionRecord(partition, record.withGate(markGate(gate, true)));
         }
+    }
+
+    private static ReplicaSet markGate(ReplicaSet gate, boolean isLossDeclared) {
+        return ReplicaSet.create(gate.listNodeIds(), gate.startEpoch(), gate.endEpoch(), isLossDeclared);
+    }
+
+    /** A member that returns refutes the declaration, and can open the gate itself. */
+    private static boolean hasReturned(ClusterMap map, int nodeId) {
+        NodeInfo node = map.findNode(nodeId);
+        return node != null && node.state() != NodeState.RETIRED && node.health() != NodeHealth.FAILED;
     }
 
     private static boolean haveAllFailed(Draft draft, ReplicaSet set) {

@@ -150,7 +150,7 @@ class ReplicaSetRulesTest {
     }
 
     @Test
-    void gateOpensWhenItsMembersAreDeclaredLostInSeparateRequests() {
+    void gateOpensWhenItsMembersAreDeclaredLostInSeparateRequestsUntilOneReturns() {
         LedgerFixture fixture = LedgerFixture.createCluster(6, 3);
         List<String> members =
                 List.of(fixture.getMemberName(0, 0), fixture.getMemberName(0, 1), fixture.getMemberName(0, 2));
@@ -159,9 +159,17 @@ class ReplicaSetRulesTest {
         fixture.setHealth(NodeHealth.DOWN, members.get(1), members.get(2));
 
         fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(0), members.get(1));
-        assertThat(fixture.getState().partitionRecords().getFirst().gate()).isNotNull();
+        assertThat(isGateOpen(fixture)).isFalse();
 
         fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(2));
-        assertThat(fixture.getState().partitionRecords().getFirst().gate()).isNull();
+        assertThat(isGateOpen(fixture)).isTrue();
+
+        fixture.setHealth(NodeHealth.UP, members.get(1));
+        assertThat(isGateOpen(fixture)).isFalse();
+    }
+
+    private static boolean isGateOpen(LedgerFixture fixture) {
+        LedgerState state = fixture.getState();
+        return ReplacementGate.isOpen(state.map(), state.partitionRecords().getFirst(), Map.of());
     }
 }
