@@ -129,3 +129,15 @@ commit ran on the same guest, so a regression is not ruled out; two earlier runs
 
 Second 29 was slow in all three runs at 225,000, and in runs at both higher rates. That is 3 s after the dead node's retirement and before the leader's kill, so
 the kill does not explain it. The cause was not found.
+
+## No regression since `0ddd084`
+
+`0ddd084`, which had passed at 315,000 ops/s, alternated with `66147fe` at 225,000 on one guest. The generator had only 8 CPUs, and builds ran on 8 others.
+
+| Commit | Worst GET p99 (ms) | Worst PUT p99 (ms) | Server CPU (s) | CPUs withheld |
+|---|---|---|---|---|
+| `0ddd084` | 23.6; 18.9; 27.9 | 50; 46; 72 | 802; 739; 805 | 0.8; 0.4; 1.6 |
+| `66147fe` | 23.9; 24.2; 29.4 | 58; 49; 71 | 799; 808; 802 | 0.9; 0.8; 1.1 |
+
+All six were correct, and both commits miss the limits alike. So the lower passing rate comes from the guests, although a difference of 10% would not show here. The servers
+used 13 of their 16 cores at half the rate for which they had needed as many before. Second 29 was not slower than its neighbors in any run, and the disk kept its high rate.

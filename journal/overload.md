@@ -57,7 +57,7 @@ a write takes its epoch when it leaves.
   of the pause the generator was 0.02 s behind schedule without ticks, and 4 s with them (one pair). That delay probably explains the 3%. It kept the
   backlog in the generator's schedule, where the generator's memory limit does not shed it.
 - **The existence checks' rule** is within the noise. It stays since it removes a read and a write for each digest.
-- **The 50 ms backoff** of a failed request was not timed alone. `OverloadTest` shows its purpose: 20,000 refused writes make fewer
+- **The 50 ms backoff** of a failed request is timed alone in own-gains.md. `OverloadTest` shows its purpose: 20,000 refused writes make fewer
   than 20,000 requests in 3 s.
 - **Windows for small requests alone** were tried first. Surge then still failed most writes 25 s after the surge (one run): 100 MB of
   abandoned responses to large reads stood in the nodes' sockets. With the large classes the failures ended 3 s after the surge.

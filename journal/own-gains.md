@@ -103,6 +103,20 @@ The short churn again, on another guest, with a cache trained in each way:
 The dense load's fewer deoptimizations (churn-latency.md) show only in the ledger's CPU, by 7%. The rest is within the noise. The present
 load stays, since it reuses the generator instead of a second closed loop.
 
+## The backoff of a failed request
+
+`churn.json`'s mix at 40,000 ops/s for 25 s, with all 8 nodes killed at 3 s and restarted at 4 s. The servers had 3 CPUs of a busy guest and no ahead-of-time cache, so
+the cluster did not recover within the run in either variant. In the third pair the host also withheld CPU time.
+
+| Failed requests keep their slots for | Read failovers, thousands | Write retries, thousands | Generator CPU (s) | Goodput (ops/s) |
+|---|---|---|---|---|
+| 50 ms | 65; 47; 27 | 82; 62; 59 | 45; 43; 48 | 8,800; 5,900; 95 |
+| No time | 3,788; 1,295; 1,209 | 684; 119; 95 | 50; 50; 49 | 10,100; 1,900; 88 |
+
+It saves 96 to 98% of the failovers. No gain in goodput is shown. restart-overload.md has the gain of accepting all queued connections.
+
 ## Not isolated
 
 **The first changes for 1,000 nodes** (scale.md) need that many nodes for each run, and were not repeated.
+
+**Fixes 2 to 4 of restart-overload.md** each remove a timeout, and were judged by that. Fixes 2 and 4 have a test that fails without them, and the cost of fix 3 is above.
