@@ -278,3 +278,94 @@ No check broke, whether a power loss counted until `/readyz` or for 8 s.
 
 In 7419, goodput stayed near 92% from the power loss of all servers to the end, with a median GET latency of 30 to 65 ms and a generator delay of 5 s.
 One of the four generators had two thirds of the failures. Its machine may have been too slow to catch up; the cause was not isolated.
+
+### Recovery and timeouts on these commits
+
+On separate machines, on 0b64f0c, without operators:
+
+| Fault | 11% PUTs, 340,000 ops/s | 2% PUTs, 825,000 ops/s |
+|---|---|---|
+| One node loses power for 2 s | No failure; the slowest small blob took 0.5 s | No failure; 0.5 s |
+| One node is isolated for 8 s | No failure; 0.4 s | No failure; 0.4 s |
+| All nodes lose power for 1 s | The last failure at 35 s. The p99 was still 2 s when the run ended, at 42 s | The last failure at 7 s, and normal latency at 15 s |
+
+Five times, all servers lost power, and then one node 1 to 5 s after all were ready. Except in 7419, the load's last failure came 10 to 26 s after the first loss.
+On one machine, 36 of the 52 failed writes followed a restart, and most had the message "the connection is silent":
+
+| Load | Runs with such failures | Failed writes | Their start, after all processes were ready | Goodput in the first 10 s after a restart of the whole cluster |
+|---|---|---|---|---|
+| 240,000 ops/s | 2 of 9: seeds 7326 and 7406 | 8, each after two nodes had restarted | Up to 5 s | 36 to 63% |
+| 340,000 ops/s | 4 of 8: seeds 7326, 7332, 7334 and 7402 | 28, of which 6 after the whole cluster had | Up to 24 s | 13 to 19% |
+
+## The checks of 07594dc and 6187301
+
+The way in which servers accept connections had been fixed, as [the cause](restart-overload.md) of those timeouts, and the client and the ledger's replication had been
+restructured. The checker was unchanged. Each run was made once, and no check broke in any. The code changed during the series, so the remaining seeds ran
+on 6187301. Of the planned runs, 7508 did not start; 7509 was added for the changed member replacement, and 7326 at 450,000 for the reason below.
+
+### The guest had become faster
+
+Each cell is the median GET latency in ms in the last second of a step of 6 s, with two clusters of 07594dc at a time. At 500,000, it rose in every second.
+
+| Offered, ops/s | 400,000 | 450,000 | 500,000 | Peak |
+|---|---|---|---|---|
+| The first cluster | 6 | 10 | 569 | 450,000 |
+| The second | 8 | 54 | 291 | 450,000 |
+
+So the unchanged rates of the seeds that had failed were 53 and 76% of the peak, no longer 74 and 100%. That is an easier test, and their passing alone does not
+show that the fix works. The other runs add evidence: 7326 passed at the present peak, and 9 of the 15 runs were overloaded to under 45% goodput.
+The earlier build was not run beside these. The load average was 33 to 97.
+
+### One machine
+
+The last two columns are the requests that `read-availability` and `write-availability` checked.
+
+| Commit | Rate | Seed | Named faults, before the drawn ones | Faults | Goodput, % | Reads | Writes |
+|---|---|---|---|---|---|---|---|
+| 07594dc | 240,000 | 7326, for 150 s | As before | 4 | 97 | 9,805 | 4,437 |
+| | | 7406 | As before | 10 | 84 | 29,923 | 13,552 |
+| | 340,000 | 7326, for 150 s | As before | 4 | 95 | 9,783 | 4,457 |
+| | | 7332 | | 9 | 44 | 19,657 | 8,431 |
+| | | 7334 | | 9 | 39 | 18,124 | 8,024 |
+| | | 7402 | | 9 | 56 | 17,755 | 7,870 |
+| | 350,000 | 7501 | `kill_cluster kill_node` | 6 | 37 | 19,199 | 8,762 |
+| | | 7502 | `remove_last_copies kill_several remove_last_copies` | 15 | 44 | 20,932 | 9,342 |
+| | | 7503 | `replace_member replace_member partition_minority` | 10 | 60 | 26,358 | 11,527 |
+| 6187301 | 350,000 | 7504 | `kill_several kill_several kill_cluster` | 12 | 44 | 14,937 | 6,653 |
+| | | 7505 | `partition_minority remove_last_copies` | 18 | 38 | 11,250 | 5,013 |
+| | | 7506, with write forwarding | | 15 | 31 | 15,261 | 6,436 |
+| | | 7507 | `miss_writes_around_maintenance write_without_two_replicas` | 8 | 89 | 18,814 | 8,573 |
+| | | 7509 | `replace_member`, 3 times | 7 | 33 | 22,377 | 9,662 |
+| | 450,000 | 7326, for 150 s | As before | 4 | 22 | 8,339 | 3,777 |
+
+A build shared the CPUs of 7503 at its end. In 7509, only ledger members were restarted and replaced, and goodput still stayed below 35% for 3 minutes. Whether the servers'
+or the clients' 5 cores were the limit was not isolated; the recorder and the commands that restart processes share the generator's.
+
+### Separate machines
+
+All ran at 825,000 ops/s, with 8 faults each. No check broke, whether a power loss counted until `/readyz` or for 8 s.
+
+| Commit | Seed | Operators and clocks | Goodput, % | Reads | Writes | Last failure after all servers lost power |
+|---|---|---|---|---|---|---|
+| 07594dc | 7511 | One operator: three drains and three resumptions | 94.9 | 36,830 | 16,938 | 49 s |
+| | 7512 | Random operators; clock skew | 91.9 | 32,794 | 14,737 | 41 s |
+| 6187301 | 7513 | The same | 98.2 | 44,794 | 20,171 | 14 s |
+
+The lasting 92% of run 7419 did not recur: each run was back at 100% before its next fault. The busiest generators were at 96 to 99% of their CPUs.
+
+### Checks outside the checker
+
+These were made once, as a user, on an otherwise idle local cluster. All gave what the manual says.
+
+| Commit | Subject | Result |
+|---|---|---|
+| 07594dc | `forwardWrites`, with TLS | 25,113 writes of 0 B to 9 MB through two kills, a pause, a drain and an isolation. None failed, a second client read each at once and at the end, and all 150 sampled blobs had 3 holders |
+| | `put --forward` | 251 files of up to 150 MB, and stdin, read back intact. `NO_QUORUM` without the majority, while reads continued |
+| | Tokens and input limits | 401 and 403 for missing and insufficient tokens; 413 and 431 for three limits |
+| | Git LFS | A push and a clone over TLS |
+| | `ledger recover` from a backup | The epoch rose by 100,000, `LEDGER_NOT_REDUNDANT` showed until two members were added, and the 251 files were intact |
+| | `declare-loss` of a running node | Refused |
+| 6187301 | Two dead nodes | `retire` was refused while partitions had one copy. After `declare-loss` and the repair it completed, and all 241 blobs were intact |
+
+Neither these nor the checker cover: the return of a node that was declared lost, `declare-loss --digest`, `node patch`, repair budgets, the limits on repair in a
+mass failure, the scrub, token rotation, the dashboard and the alerts, or more than about 10 nodes. `minority-reads` checks few reads, since each read of a blob on the other side blocks a client for 5 s.
