@@ -141,3 +141,24 @@ the kill does not explain it. The cause was not found.
 
 All six were correct, and both commits miss the limits alike. So the lower passing rate comes from the guests, although a difference of 10% would not show here. The servers
 used 13 of their 16 cores at half the rate for which they had needed as many before. Second 29 was not slower than its neighbors in any run, and the disk kept its high rate.
+
+## The runs at `0b64f0c` and `9def3b5`
+
+| Ops/s | Commit | Verdict | Worst window GET p99 (ms) | PUT p99 (ms) | Slowest (ms) | Failed operations | Worst 5 s of disk writes (ms each) |
+|---|---|---|---|---|---|---|---|
+| 135,000 | `9def3b5` | Passes† in each | 7.5; 7.9; 7.5 | 19.6; 20.4; 18.8 | 69; 61; 69 | 0 | 0.5; 1.0; 0.9 |
+| 225,000 | `0b64f0c` | Too slow in each | 5.5; 5.5; 5.1 | 46; 49; 54 | 70; 76; 102 | 0 | 1.2; 1.0; 1.2 |
+| 315,000 | `0b64f0c` | Too slow in each (the first†) | 13.8; 5.9; 6.2 | 449; 154; 165 | 520; 251; 206 | 0 | 13; 1.9; 2.2 |
+| 450,000 | `0b64f0c` | Fails†; too slow; too slow | 477; 16.5; 9.2 | 4,719; 514; 492 | 5,000; 750; 557 | 47,143; 0; 0 | 36; 19; 2.1 |
+| 315,000 | Tag `baseline` | Collapses in each | 5,000 | 5,000 | Timeouts | 10.5; 10.9; 9.6 million | 0.8; 0.8; 3.1 |
+
+The two rows at 315,000 ops/s alternated. In the runs at 225,000 and 315,000 without a †, a disk write took 1 to 2 ms during the repairs instead of 0.1. The last run at 450,000
+was slow from second 29 to 31 while writes took 0.2 ms.
+
+## The headline figures at `6187301`
+
+The guest of these runs was about half as fast as the earlier ones, for SeaweedFS too, and no rate passed on it. At 135,000 ops/s the servers used 12 cores, against 14 at 315,000.
+About ten single seconds of each run were over a limit. Some follow an event, such as the drain at second 7, and in some the generator was late; they were not profiled.
+
+Ceph ran last, while the host withheld 5 to 15 CPUs. Its medians were 15,300 GET/s, 10,100 for the mix, 3,440 PUT/s, and at 1 MiB 3,250 GET/s and 156 PUT/s. They would flatter
+Epochstore, so the manual keeps the comparison of `0b64f0c`.
