@@ -162,3 +162,6 @@ About ten single seconds of each run were over a limit. Some follow an event, su
 
 Ceph ran last, while the host withheld 5 to 15 CPUs. Its medians were 15,300 GET/s, 10,100 for the mix, 3,440 PUT/s, and at 1 MiB 3,250 GET/s and 156 PUT/s. They would flatter
 Epochstore, so the manual keeps the comparison of `0b64f0c`.
+
+The 4 KiB mix then alternated with `0ddd084`, while the host withheld 6 to 13 CPUs: 179,000, 54,000 and 85,000 ops/s for the older commit, and 126,000, 88,000 and 75,000
+for the newer. The order follows the withheld time, so this shows nothing about the commits. The client's restructuring into `HotRead` and `WriteSequence` thus has no timing of its own.

@@ -118,3 +118,9 @@ explains at least 2 MiB of that.
 Both passed at their first attempts, on 4 and 5 CPUs of their own, with 1.09 and 1.22 million operations, none wrong or failed. In the last third
 of the second, the nodes' resident memory rose by 3.1, 3.5 and 1.1 MiB and the live heap by 0.2, and threads and file descriptors were level.
 `cc5d236` was not soaked. It changes only the promotion of a new ledger member, and the soak adds none.
+
+## The hours at `07594dc` and `6187301`
+
+Both passed at their first attempts, on 5 and 4 CPUs, with 1.18 and 1.14 million operations, none wrong or failed. In the last third of the second, the nodes' resident
+memory rose by 4.2, 6.5 and 2.4 MiB and the live heap by 0.7, and threads and file descriptors were level. Reclaimable space rose by 4 to 5 MiB a node, to at most 25.
+No partition was unsettled after a round.
