@@ -19,11 +19,9 @@ public final class ServerSockets {
 
     /** Returns the bootstrap of a TCP port whose connections {@code loop} accepts. */
     public static ServerBootstrap createBootstrap(EventLoop loop) {
-        // Netty's epoll transport takes the accepted descriptor for the size of a short read, and so by default accepts
-        // one
-        // connection in each loop iteration. Clients of a busy loop then time out in the accept queue, and refill it
-        // with
-        // their next attempts. See journal/restart-overload.md.
+        // Netty's epoll transport takes the accepted descriptor for the size of a short read, and so by default
+        // accepts one connection in each loop iteration. Clients of a busy loop then time out in the accept queue,
+        // and refill it with their next attempts. See journal/restart-overload.md.
         var acceptPolicy = new ServerChannelRecvByteBufAllocator()
                 .respectMaybeMoreData(false)
                 .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
