@@ -4,18 +4,22 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.FileRange;
+import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A record is its components in order; a {@code @Nullable} component starts with a presence byte. A sealed interface
  * is a {@link Tag} and the record. Integers and enum ordinals are unsigned LEB128. Strings, byte arrays, payloads, lists and
  * sorted maps start with their length. Reordering components or enum constants therefore changes the format.
+ * {@link Since} adds to a format without changing its older versions.
  */
 public final class Codecs {
     private static final Codec<Long> LONG = create(Codecs::writeVarLong, Codecs::readVarLong);
@@ -59,12 +64,26 @@ public final class Codecs {
                             input -> new Digest(
                                     input.readLong(), input.readLong(), input.readLong(), input.readLong())));
 
-    private static final ClassValue<Codec<?>> RECORD_CODECS = new ClassValue<>() {
-        @Override
-        protected Codec<?> computeValue(Class<?> type) {
-            return RecordCodecGenerator.generateCodec(type);
-        }
-    };
+    /** What a component decodes as in a version that lacks it. Any other type decodes as null. */
+    private static final Map<Class<?>, Object> ABSENT_VALUES = Map.of(
+            long.class,
+            0L,
+            int.class,
+            0,
+            boolean.class,
+            false,
+            double.class,
+            0.0,
+            byte[].class,
+            new byte[0],
+            String.class,
+            "",
+            List.class,
+            List.of(),
+            NavigableMap.class,
+            Collections.emptyNavigableMap());
+
+    private static final Map<Map.Entry<Class<?>, Integer>, Codec<?>> RECORD_CODECS = new ConcurrentHashMap<>();
 
     /** The compiler takes the components of a constant record for constants, and so inlines these functions. */
     private record FunctionCodec<T extends @Nullable Object>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader)
@@ -82,24 +101,49 @@ public final class Codecs {
 
     private Codecs() {}
 
+    /** Returns the codec of this build's newest version. */
+    public static <T> Codec<T> derive(Class<T> type) {
+        return derive(type, ProcessVersion.CURRENT.maxVersion());
+    }
+
     /** Returns the codec of a record, enum or sealed interface. Keep it in a constant: derivation is slow. */
     @SuppressWarnings("unchecked")
-    public static <T> Codec<T> derive(Class<T> type) {
-        return (Codec<T>) deriveUntyped(type);
+    public static <T> Codec<T> derive(Class<T> type, int version) {
+        return (Codec<T>) deriveUntyped(type, version);
+    }
+
+    /** Returns the first version that has {@code element}. */
+    public static int getFirstVersion(AnnotatedElement element) {
+        Since since = element.getAnnotation(Since.class);
+        return since == null ? 1 : since.value();
+    }
+
+    /** Returns the first version that has {@code constant}. */
+    public static int getFirstVersion(Enum<?> constant) {
+        try {
+            return getFirstVersion(constant.getDeclaringClass().getField(constant.name()));
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError("no field for constant=" + constant, e);
+        }
     }
 
     @SuppressWarnings("unchecked")
-    static Codec<Object> deriveUntyped(Type type) {
+    static Codec<Object> deriveUntyped(Type type, int version) {
         Codec<?> scalar = SCALARS.get(type);
-        return (Codec<Object>) (scalar != null ? scalar : deriveComposite(type));
+        return (Codec<Object>) (scalar != null ? scalar : deriveComposite(type, version));
     }
 
-    static Codec<?> deriveComponent(RecordComponent component) {
+    static Codec<?> deriveComponent(RecordComponent component, int version) {
         if (component.isAnnotationPresent(Derived.class)) {
             return new FunctionCodec<@Nullable Object>((_, _) -> {}, _ -> null);
         }
-        Codec<Object> codec = deriveUntyped(component.getGenericType());
-        if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+        boolean isNullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+        if (getFirstVersion(component) > version) {
+            Object absentValue = isNullable ? null : ABSENT_VALUES.get(component.getType());
+            return new FunctionCodec<@Nullable Object>((_, _) -> {}, _ -> absentValue);
+        }
+        Codec<Object> codec = deriveUntyped(component.getGenericType(), version);
+        if (!isNullable) {
             return codec;
         }
         return new FunctionCodec<@Nullable Object>(
@@ -112,29 +156,50 @@ public final class Codecs {
                 input -> input.readBoolean() ? codec.read(input) : null);
     }
 
-    private static Codec<?> deriveComposite(Type type) {
+    private static Codec<?> deriveComposite(Type type, int version) {
         return switch (type) {
             case Class<?> payloadType
             when payloadType == Payload.class -> create(Codecs::writePayload, Codecs::readPayload);
-            case Class<?> recordType when recordType.isRecord() -> RECORD_CODECS.get(recordType);
-            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
-            case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType);
+            case Class<?> recordType when recordType.isRecord() -> getRecordCodec(recordType, version);
+            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType, version);
+            case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType, version);
             case ParameterizedType list
             when list.getRawType().equals(List.class) ->
-                createListCodec(deriveUntyped(list.getActualTypeArguments()[0]));
+                createListCodec(deriveUntyped(list.getActualTypeArguments()[0], version));
             case ParameterizedType map
             when map.getRawType().equals(NavigableMap.class) ->
                 createMapCodec(
-                        deriveUntyped(map.getActualTypeArguments()[0]), deriveUntyped(map.getActualTypeArguments()[1]));
+                        deriveUntyped(map.getActualTypeArguments()[0], version),
+                        deriveUntyped(map.getActualTypeArguments()[1], version));
             default -> throw new IllegalArgumentException("no encoding for type=" + type);
         };
     }
 
+    /** Generation is recursive, which {@code computeIfAbsent} forbids. Two threads may generate equivalent codecs. */
+    private static Codec<?> getRecordCodec(Class<?> type, int version) {
+        Map.Entry<Class<?>, Integer> key = Map.entry(type, version);
+        Codec<?> codec = RECORD_CODECS.get(key);
+        if (codec == null) {
+            codec = RecordCodecGenerator.generateCodec(type, version);
+            RECORD_CODECS.put(key, codec);
+        }
+        return codec;
+    }
+
+    /** Constants are declared in the order of their versions, so that a new one changes no ordinal. */
     @SuppressWarnings("EnumOrdinal")
-    private static Codec<Object> createEnumCodec(Class<?> type) {
-        Object[] constants = type.getEnumConstants();
+    private static Codec<Object> createEnumCodec(Class<?> type, int version) {
+        Object[] constants = Arrays.stream(type.getEnumConstants())
+                .takeWhile(constant -> getFirstVersion((Enum<?>) constant) <= version)
+                .toArray();
         return create(
-                (output, value) -> writeVarLong(output, ((Enum<?>) value).ordinal()),
+                (output, value) -> {
+                    Enum<?> constant = (Enum<?>) value;
+                    if (constant.ordinal() >= constants.length) {
+                        throw new VersionException(constant.name(), getFirstVersion(constant), version);
+                    }
+                    writeVarLong(output, constant.ordinal());
+                },
                 input -> constants[(int) readVarLong(input)]);
     }
 

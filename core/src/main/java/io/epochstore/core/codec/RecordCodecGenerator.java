@@ -64,12 +64,12 @@ final class RecordCodecGenerator {
         components = List.of(type.getRecordComponents());
     }
 
-    static Codec<?> generateCodec(Class<?> type) {
+    static Codec<?> generateCodec(Class<?> type, int version) {
         var generator = new RecordCodecGenerator(type);
         byte[] classBytes = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS)
                 .build(generator.codecClass, generator::addMembers);
         List<Codec<?>> componentCodecs = Arrays.stream(type.getRecordComponents())
-                .<Codec<?>>map(Codecs::deriveComponent)
+                .<Codec<?>>map(component -> Codecs.deriveComponent(component, version))
                 .toList();
         try {
             // A member of the record's nest may use a private record.

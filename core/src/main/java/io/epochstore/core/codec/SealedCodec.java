@@ -3,7 +3,6 @@ package io.epochstore.core.codec;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a value of a sealed interface as the {@link Tag} of its record, and then the record. */
@@ -11,10 +10,12 @@ final class SealedCodec implements Codec<Object> {
     private record Subtype(int tag, Codec<Object> codec) {}
 
     private final Class<?> type;
+    private final int version;
     private final Map<Class<?>, Subtype> subtypesByClass = new HashMap<>();
     private final @Nullable Subtype[] subtypesByTag = new Subtype[256];
 
-    SealedCodec(Class<?> type) {
+    SealedCodec(Class<?> type, int version) {
+        this.version = version;
         this.type = type;
         addSubtypes(type);
     }
@@ -23,12 +24,12 @@ final class SealedCodec implements Codec<Object> {
         for (Class<?> child : parent.getPermittedSubclasses()) {
             if (child.isSealed()) {
                 addSubtypes(child);
-            } else if (!subtypesByClass.containsKey(child)) {
+            } else if (!subtypesByClass.containsKey(child) && Codecs.getFirstVersion(child) <= version) {
                 Tag tag = child.getAnnotation(Tag.class);
                 if (tag == null || subtypesByTag[tag.value()] != null) {
                     throw new IllegalArgumentException("type=%s needs a unique @Tag".formatted(child.getName()));
                 }
-                Subtype subtype = new Subtype(tag.value(), Codecs.deriveUntyped(child));
+                Subtype subtype = new Subtype(tag.value(), Codecs.deriveUntyped(child, version));
                 subtypesByClass.put(child, subtype);
                 subtypesByTag[subtype.tag] = subtype;
             }
@@ -37,7 +38,11 @@ final class SealedCodec implements Codec<Object> {
 
     @Override
     public void write(ByteBuf output, Object value) {
-        Subtype subtype = Objects.requireNonNull(subtypesByClass.get(value.getClass()));
+        Subtype subtype = subtypesByClass.get(value.getClass());
+        if (subtype == null) {
+            throw new VersionException(
+                    value.getClass().getSimpleName(), Codecs.getFirstVersion(value.getClass()), version);
+        }
         output.writeByte(subtype.tag);
         subtype.codec.write(output, value);
     }

@@ -11,6 +11,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ class WireFormatTest {
     static List<Format> listFormats() {
         return Stream.of(Request.class, Response.class, ClusterMap.class, MapDelta.class)
                 .flatMap(root -> {
-                    Codec<Object> codec = Codecs.deriveUntyped(root);
+                    Codec<Object> codec = Codecs.deriveUntyped(root, ProcessVersion.CURRENT.maxVersion());
                     return SampleValues.listRecordTypes(root).stream().map(type -> new Format(type, codec));
                 })
                 .toList();
