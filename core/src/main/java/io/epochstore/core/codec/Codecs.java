@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -83,7 +84,7 @@ public final class Codecs {
             NavigableMap.class,
             Collections.emptyNavigableMap());
 
-    private static final Map<Map.Entry<Class<?>, Integer>, Codec<?>> RECORD_CODECS = new ConcurrentHashMap<>();
+    private static final Map<Map.Entry<Type, Integer>, Codec<?>> DERIVED_CODECS = new ConcurrentHashMap<>();
 
     /** The compiler takes the components of a constant record for constants, and so inlines these functions. */
     private record FunctionCodec<T extends @Nullable Object>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader)
@@ -106,7 +107,7 @@ public final class Codecs {
         return derive(type, ProcessVersion.CURRENT.maxVersion());
     }
 
-    /** Returns the codec of a record, enum or sealed interface. Keep it in a constant: derivation is slow. */
+    /** Returns the codec of a record, enum or sealed interface. Only the first call is slow. */
     @SuppressWarnings("unchecked")
     public static <T> Codec<T> derive(Class<T> type, int version) {
         return (Codec<T>) deriveUntyped(type, version);
@@ -129,8 +130,14 @@ public final class Codecs {
 
     @SuppressWarnings("unchecked")
     static Codec<Object> deriveUntyped(Type type, int version) {
-        Codec<?> scalar = SCALARS.get(type);
-        return (Codec<Object>) (scalar != null ? scalar : deriveComposite(type, version));
+        // Derivation is recursive, which computeIfAbsent forbids. Two threads may derive equivalent codecs.
+        Map.Entry<Type, Integer> key = Map.entry(type, version);
+        Codec<?> codec = DERIVED_CODECS.get(key);
+        if (codec == null) {
+            codec = Objects.requireNonNullElseGet(SCALARS.get(type), () -> deriveComposite(type, version));
+            DERIVED_CODECS.put(key, codec);
+        }
+        return (Codec<Object>) codec;
     }
 
     static Codec<?> deriveComponent(RecordComponent component, int version) {
@@ -160,7 +167,8 @@ public final class Codecs {
         return switch (type) {
             case Class<?> payloadType
             when payloadType == Payload.class -> create(Codecs::writePayload, Codecs::readPayload);
-            case Class<?> recordType when recordType.isRecord() -> getRecordCodec(recordType, version);
+            case Class<?> recordType
+            when recordType.isRecord() -> RecordCodecGenerator.generateCodec(recordType, version);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType, version);
             case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType, version);
             case ParameterizedType list
@@ -173,17 +181,6 @@ public final class Codecs {
                         deriveUntyped(map.getActualTypeArguments()[1], version));
             default -> throw new IllegalArgumentException("no encoding for type=" + type);
         };
-    }
-
-    /** Generation is recursive, which {@code computeIfAbsent} forbids. Two threads may generate equivalent codecs. */
-    private static Codec<?> getRecordCodec(Class<?> type, int version) {
-        Map.Entry<Class<?>, Integer> key = Map.entry(type, version);
-        Codec<?> codec = RECORD_CODECS.get(key);
-        if (codec == null) {
-            codec = RecordCodecGenerator.generateCodec(type, version);
-            RECORD_CODECS.put(key, codec);
-        }
-        return codec;
     }
 
     /** Constants are declared in the order of their versions, so that a new one changes no ordinal. */

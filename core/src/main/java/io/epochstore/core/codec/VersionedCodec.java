@@ -1,25 +1,47 @@
 package io.epochstore.core.codec;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 
 /**
- * Puts a version byte before another encoding, and refuses any other version.
+ * The format of a value that is stored, or sent without a handshake: a version byte, and then the derived encoding of that
+ * version. A value is written in the committed cluster version, which every process can read, also after a rollback.
  *
  * @param formatName names the format in error messages
  */
-public record VersionedCodec<T>(String formatName, int version, Codec<T> valueCodec) implements Codec<T> {
-    @Override
-    public void write(ByteBuf output, T value) {
-        valueCodec.write(output.writeByte(version), value);
+public record VersionedCodec<T>(String formatName, Class<T> type) {
+    /** Returns the version to write. A {@code clusterVersion} of 0 means that the committed one is not known. */
+    public static int selectVersion(int clusterVersion) {
+        return Math.max(clusterVersion, ProcessVersion.CURRENT.minVersion());
     }
 
-    @Override
-    public T read(ByteBuf input) {
-        int actualVersion = input.readUnsignedByte();
-        if (actualVersion != version) {
-            throw new DecodeException(
-                    "%s format version=%d, expected version=%d".formatted(formatName, actualVersion, version));
+    /** Throws {@link VersionException} if {@code value} has a subtype or constant that is not committed yet. */
+    public byte[] encode(T value, int clusterVersion) {
+        int version = selectVersion(clusterVersion);
+        if (!ProcessVersion.CURRENT.supportsVersion(version)) {
+            throw new IllegalArgumentException(describeMismatch(version));
         }
-        return valueCodec.read(input);
+        ByteBuf output = Unpooled.buffer().writeByte(version);
+        Codecs.derive(type, version).write(output, value);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Throws {@link DecodeException} if {@code bytes} is damaged, or newer than this build. */
+    public T decode(byte[] bytes) {
+        if (bytes.length == 0) {
+            throw new DecodeException("the %s is empty".formatted(formatName));
+        }
+        ByteBuf input = Unpooled.wrappedBuffer(bytes);
+        int version = input.readUnsignedByte();
+        if (version < 1 || version > ProcessVersion.CURRENT.maxVersion()) {
+            throw new DecodeException(describeMismatch(version));
+        }
+        return Codecs.derive(type, version).decode(input);
+    }
+
+    private String describeMismatch(int version) {
+        return "the %s has version=%d, but this process runs %s".formatted(formatName, version, ProcessVersion.CURRENT);
     }
 }

@@ -1,34 +1,35 @@
 package io.epochstore.ledger.state;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.VersionedCodec;
 
 /** The encoding of log entries and snapshots: a version byte, and then the derived encoding of the value. */
 public final class LedgerFormat {
-    private static final byte VERSION = 1;
-    private static final Codec<Command> COMMAND_CODEC =
-            new VersionedCodec<>("ledger", VERSION, Codecs.derive(Command.class));
-    private static final Codec<LedgerState> SNAPSHOT_CODEC =
-            new VersionedCodec<>("ledger", VERSION, Codecs.derive(LedgerState.class));
+    private static final VersionedCodec<Command> COMMAND_CODEC = new VersionedCodec<>("ledger entry", Command.class);
+    private static final VersionedCodec<LedgerState> SNAPSHOT_CODEC =
+            new VersionedCodec<>("ledger state", LedgerState.class);
 
     private LedgerFormat() {}
 
     public static byte[] encodeCommand(Command command) {
-        return COMMAND_CODEC.encode(command);
+        return encodeCommand(command, 0);
     }
 
-    /** Throws {@link DecodeException} if {@code bytes} is damaged or has another version. */
+    /** Encodes {@code command} in the version that the proposer has applied, which drops any newer component. */
+    public static byte[] encodeCommand(Command command, int clusterVersion) {
+        return COMMAND_CODEC.encode(command, clusterVersion);
+    }
+
+    /** Throws {@link DecodeException} if {@code bytes} is damaged or newer than this build. */
     public static Command decodeCommand(byte[] bytes) {
         return COMMAND_CODEC.decode(bytes);
     }
 
     public static byte[] encodeSnapshot(LedgerState state) {
-        return SNAPSHOT_CODEC.encode(state);
+        return SNAPSHOT_CODEC.encode(state, 0);
     }
 
-    /** Throws {@link DecodeException} if {@code bytes} is damaged or has another version. */
+    /** Throws {@link DecodeException} if {@code bytes} is damaged or newer than this build. */
     public static LedgerState decodeSnapshot(byte[] bytes) {
         return SNAPSHOT_CODEC.decode(bytes);
     }

@@ -1,7 +1,5 @@
 package io.epochstore.node.gossip;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.codec.VersionedCodec;
@@ -17,7 +15,7 @@ record Datagram(UUID clusterId, int senderId, long generation, Body body, List<R
     /** Keeps a datagram within {@link DatagramTransport#MAX_PAYLOAD_BYTES}, whatever the IDs and generations. */
     static final int MAX_RUMOR_COUNT = 32;
 
-    private static final Codec<Datagram> CODEC = new VersionedCodec<>("gossip", 1, Codecs.derive(Datagram.class));
+    private static final VersionedCodec<Datagram> CODEC = new VersionedCodec<>("datagram", Datagram.class);
 
     /** What the receiver is asked to do, apart from merging the rumors. */
     sealed interface Body {}
@@ -48,7 +46,7 @@ record Datagram(UUID clusterId, int senderId, long generation, Body body, List<R
     record Rumor(int nodeId, long generation, List<Integer> witnessIds) {}
 
     byte[] encode() {
-        return CODEC.encode(this);
+        return CODEC.encode(this, 0);
     }
 
     /** Decodes {@code payload}, or throws {@link DecodeException}. */
