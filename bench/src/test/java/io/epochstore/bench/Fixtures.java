@@ -61,7 +61,7 @@ public final class Fixtures {
                 .toList();
         List<Assignment> assignments = IntStream.range(0, 16)
                 .mapToObj(index -> new ReplicaSet(
-                        index % activeCount, (index + 1) % activeCount, (index + 2) % activeCount, 1, 0, false))
+                        index % activeCount, (index + 1) % activeCount, (index + 2) % activeCount, 1, 0, 0))
                 .map(set -> new Assignment(
                         set,
                         List.of(),

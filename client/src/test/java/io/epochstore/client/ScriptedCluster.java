@@ -80,9 +80,9 @@ final class ScriptedCluster {
         if (!isSettled) {
             ReplicaSet set = old.current();
             previous.addAll(old.previous());
-            previous.add(new ReplicaSet(set.nodeId0(), set.nodeId1(), set.nodeId2(), set.startEpoch(), epoch, false));
+            previous.add(new ReplicaSet(set.nodeId0(), set.nodeId1(), set.nodeId2(), set.startEpoch(), epoch, 0));
         }
-        ReplicaSet current = new ReplicaSet(nodeId0, nodeId1, nodeId2, epoch, 0, false);
+        ReplicaSet current = new ReplicaSet(nodeId0, nodeId1, nodeId2, epoch, 0, 0);
         map = ScriptedReplica.createMap(
                 epoch, endpoints, new Assignment(current, previous, old.syncedEpochs(), List.of(), 1));
     }

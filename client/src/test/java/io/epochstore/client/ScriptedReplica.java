@@ -89,7 +89,7 @@ final class ScriptedReplica implements RequestHandler {
     /** Returns an assignment to nodes 1, 2 and 3, which are full holders. */
     static Assignment createFirstAssignment() {
         List<SyncedEpoch> synced = List.of(new SyncedEpoch(1, 1), new SyncedEpoch(2, 1), new SyncedEpoch(3, 1));
-        return new Assignment(new ReplicaSet(1, 2, 3, 1, 0, false), List.of(), synced, List.of(), 1);
+        return new Assignment(new ReplicaSet(1, 2, 3, 1, 0, 0), List.of(), synced, List.of(), 1);
     }
 
     static byte[] createContent(long seed, int size) {
@@ -135,7 +135,8 @@ final class ScriptedReplica implements RequestHandler {
             case CheckDigests check ->
                 new Holdings(
                         catchUp(check.epoch()),
-                        check.digests().stream().map(this::getHolding).toList());
+                        check.digests().stream().map(this::getHolding).toList(),
+                        true);
             default -> new Failure(ErrorCode.INVALID_REQUEST, "not a client request");
         };
     }
@@ -150,7 +151,7 @@ final class ScriptedReplica implements RequestHandler {
     private Response readRange(Read read) {
         byte[] content = blobs.get(read.digest());
         if (content == null) {
-            return new Absent(catchUp(read.epoch()));
+            return new Absent(catchUp(read.epoch()), true);
         }
         int endIndex = (int) Math.min(content.length, read.offset() + read.maxLength());
         return new Content(

@@ -9,6 +9,7 @@ import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.ReportRule;
@@ -29,6 +30,7 @@ import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.ledger.status.OperationProgress;
@@ -235,6 +237,9 @@ public final class LedgerFixture {
                     List.of(),
                     new NodeStatistics(0, usedBytes, freeBytes, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0),
                     null,
+                    List.of(),
+                    List.of(),
+                    List.of(),
                     List.of());
             Traffic traffic = new Traffic(readsPerSecond, 0, 0, 0, 0, 0, 0);
             nodes.put(node.id(), new NodeObservation(heartbeat, 0, isAlive, !isAlive, traffic));
@@ -290,7 +295,7 @@ public final class LedgerFixture {
                 0,
                 reports.entrySet().stream()
                         .map(node -> new Command.NodeReports(
-                                node.getKey(), map.getNode(node.getKey()).incarnation(), node.getValue()))
+                                node.getKey(), map.getNode(node.getKey()).incarnation(), node.getValue(), List.of()))
                         .toList()));
         return !reports.isEmpty();
     }
@@ -308,12 +313,51 @@ public final class LedgerFixture {
             if (!applyPlan().isEmpty()) {
                 continue;
             }
+            boolean hasConfirmed = confirmLosses();
             completeOperations();
-            if (!syncNodes()) {
+            if (!syncNodes() && !releasePartitions() && !hasConfirmed) {
                 return;
             }
         }
         throw new AssertionError("the cluster is still changing after 10,000 rounds");
+    }
+
+    /** Does for declared losses what the leader does after its waits, and returns whether the state has changed. */
+    public boolean confirmLosses() {
+        List<Command> commands = new ArrayList<>();
+        state.listActiveOperations().stream()
+                .filter(Operation::isAwaitingFence)
+                .forEach(operation -> commands.add(new Command.ConfirmLoss(0, operation.id())));
+        if (!ReplacementGate.listDeclaredGates(state).isEmpty()) {
+            commands.add(new Command.OpenGates(state.getEpoch()));
+        }
+        commands.forEach(this::applyCommand);
+        return !commands.isEmpty();
+    }
+
+    /** Commits the release of every settled partition by its running former holders (P10), and returns whether there was one. */
+    public boolean releasePartitions() {
+        ClusterMap map = getMap();
+        List<Command.NodeReports> reports = new ArrayList<>();
+        state.partitionIndex()
+                .streamIrregular()
+                .filter(partition -> map.getAssignment(partition).isSettled())
+                .forEach(partition -> {
+                    for (int nodeId : map.getAssignment(partition).formerHolderIds()) {
+                        NodeInfo node = map.getNode(nodeId);
+                        boolean keepsData = (node.state() == NodeState.DRAINING || node.state() == NodeState.DRAINED)
+                                && !node.isRetiring();
+                        if (!keepsData && !deadNames.contains(node.name())) {
+                            reports.add(new Command.NodeReports(
+                                    nodeId,
+                                    node.incarnation(),
+                                    List.of(),
+                                    List.of(new LedgerRequest.HolderReport(partition, map.epoch(), false))));
+                        }
+                    }
+                });
+        applyCommand(new Command.ApplyReports(0, reports));
+        return !reports.isEmpty();
     }
 
     private void completeOperations() {

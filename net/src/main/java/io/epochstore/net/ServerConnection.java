@@ -256,7 +256,12 @@ final class ServerConnection extends FramedConnection {
         return switch (request) {
             case ReadInline _, Read _, CheckDigests _, GetFreshEpoch _, GetMap _, Ping _ -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
-            case SyncRequest _, LedgerRequest _, Request.MemberCall _, Request.GetInventory _ -> Role.PEER;
+            case SyncRequest _,
+                    LedgerRequest _,
+                    Request.MemberCall _,
+                    Request.GetInventory _,
+                    Request.RaiseMark _,
+                    Request.AnnounceMap _ -> Role.PEER;
         };
     }
 

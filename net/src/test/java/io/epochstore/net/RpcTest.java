@@ -111,11 +111,11 @@ class RpcTest {
         waitUntil(() -> heldResponders.size() == 2);
 
         fixture.serverLoop.execute(() -> {
-            heldResponders.remove().accept(new Absent(1));
-            heldResponders.remove().accept(new Absent(2));
+            heldResponders.remove().accept(new Absent(1, true));
+            heldResponders.remove().accept(new Absent(2, true));
         });
 
-        assertThat(second.join()).isEqualTo(new Absent(2));
+        assertThat(second.join()).isEqualTo(new Absent(2, true));
     }
 
     @Test

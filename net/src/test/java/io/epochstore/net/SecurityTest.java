@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest {
     private static final Request PUT = new Put(1, DIGEST, new byte[Limits.CHUNK_BYTES]);
-    private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority();
+    private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority(0);
 
     private final RpcFixture fixture = new RpcFixture();
     private final List<Credentials> loadedCredentials = new ArrayList<>();

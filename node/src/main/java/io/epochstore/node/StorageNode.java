@@ -12,6 +12,7 @@ import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.core.runtime.Transport;
@@ -154,7 +155,11 @@ public final class StorageNode implements RequestHandler {
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
             case Request.Ping _ -> responder.accept(answerPing());
             case Request.GetInventory _ -> responder.accept(createInventory());
-            case LedgerRequest _, Request.MemberCall _ ->
+            case Request.AnnounceMap(long epoch, Endpoint source) -> {
+                mapWatcher.observeEpoch(epoch, source);
+                responder.accept(Response.DONE);
+            }
+            case LedgerRequest _, Request.MemberCall _, Request.RaiseMark _ ->
                 responder.accept(view.createFailure(
                         ErrorCode.WRONG_TARGET, "this process is a storage node, not a ledger member"));
         }
@@ -246,7 +251,10 @@ public final class StorageNode implements RequestHandler {
                     puller.listReports(),
                     getStatistics(),
                     partitionUsage,
-                    fetcher.listUnavailableDigests());
+                    fetcher.listUnavailableDigests(),
+                    List.of(),
+                    List.of(),
+                    List.of());
         }
 
         @Override

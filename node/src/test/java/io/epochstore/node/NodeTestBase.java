@@ -55,7 +55,7 @@ abstract class NodeTestBase {
         waitUntil(() -> nodes.stream().allMatch(node -> node.getReportedEpoch() > 0));
         firstEpoch = ledger.getEpoch() + 1;
         publish(new Assignment(
-                new ReplicaSet(0, 1, 2, firstEpoch, 0, false), List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
+                new ReplicaSet(0, 1, 2, firstEpoch, 0, 0), List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
     }
 
     void startNode(int nodeId) throws IOException {
@@ -83,8 +83,8 @@ abstract class NodeTestBase {
     long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
         long epoch = ledger.getEpoch() + 1;
         publish(new Assignment(
-                new ReplicaSet(3, 1, 2, epoch, 0, false),
-                List.of(new ReplicaSet(0, 1, 2, firstEpoch, epoch, false)),
+                new ReplicaSet(3, 1, 2, epoch, 0, 0),
+                List.of(new ReplicaSet(0, 1, 2, firstEpoch, epoch, 0)),
                 listSynced(0, 1, 2),
                 deferredNodeIds,
                 firstEpoch));

@@ -63,7 +63,7 @@ final class ScriptedLedger {
     }
 
     private void publish(List<NodeInfo> nodes, List<MapDelta.Change> changes) {
-        var delta = new MapDelta(getEpoch() + 1, nodes, List.of(), changes, null, null);
+        var delta = new MapDelta(getEpoch() + 1, nodes, List.of(), changes, null, null, 0);
         history.adoptNext(delta.applyTo(history.findMap()), delta);
     }
 
@@ -79,7 +79,8 @@ final class ScriptedLedger {
                         isStarting ? 0 : getEpoch(),
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
-                        probeSpacingMicros);
+                        probeSpacingMicros,
+                        0);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
                 yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);
@@ -99,7 +100,7 @@ final class ScriptedLedger {
                                 NodeHealth.UP,
                                 0)),
                         List.of());
-                yield new Response.Registered(register.startId(), nodeId, incarnation);
+                yield new Response.Registered(register.startId(), nodeId, incarnation, 0);
             }
             default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");
         };

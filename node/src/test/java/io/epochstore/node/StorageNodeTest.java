@@ -181,7 +181,7 @@ class StorageNodeTest extends NodeTestBase {
         network.isolate(ScriptedLedger.MEMBERS.getFirst());
         startNode(4);
         assertFailure(call(4, new ReadInline(0, DIGEST)), ErrorCode.UNAVAILABLE);
-        assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch));
+        assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, true));
     }
 
     @Test
@@ -279,8 +279,8 @@ class StorageNodeTest extends NodeTestBase {
         network.isolate(getEndpoint(2));
         call(0, new Put(firstEpoch, DIGEST, CONTENT));
         long epoch = ledger.getEpoch() + 1;
-        ledger.publishAssignment(new Assignment(
-                new ReplicaSet(3, 1, 2, epoch, 0, false), List.of(), listSynced(1, 2, 3), List.of(), epoch));
+        ledger.publishAssignment(
+                new Assignment(new ReplicaSet(3, 1, 2, epoch, 0, 0), List.of(), listSynced(1, 2, 3), List.of(), epoch));
 
         scheduler.runFor(TIMEOUT);
         assertThat(holds(0, DIGEST)).isTrue();

@@ -7,6 +7,7 @@ import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -258,7 +259,9 @@ class SituationTest {
                 0,
                 new OperationRequest(OperationType.DECLARE_LOSS, List.of(), lost, "test", "", null, null),
                 new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), lost)));
-        assertThat(cluster.getMap().lostDigests()).isEqualTo(lost);
+        assertThat(cluster.getMap().lostDigests())
+                .extracting(LostDigest::digest)
+                .isEqualTo(lost);
         for (Digest digest : lost) {
             waitForResult((Consumer<PutResult> callback) -> client.putBlob(digest, callback));
         }

@@ -179,7 +179,7 @@ class PortSecurityTest {
     @Test
     void ledgerRpcAndRaftPortsNeedAPeerCertificate() throws IOException {
         ProcessEntry.Ledger member = manifest.ledger().getFirst();
-        checkRequest(member.toEndpoint(), new LedgerRequest.ProbeMajority(), Role.PEER);
+        checkRequest(member.toEndpoint(), new LedgerRequest.ProbeMajority(0), Role.PEER);
         checkRequest(member.toEndpoint(), new Request.GetMap(0, 0), Role.READ);
         checkRequest(Endpoint.parse(member.raftAddress()), new Request.MemberCall(new byte[0]), Role.PEER);
     }

@@ -57,7 +57,8 @@ public final class CopyCounter {
         indexesByNodeId.forEach((nodeId, indexes) -> {
             Request request = new BlobRequest.CheckDigests(
                     map.epoch(),
-                    indexes.stream().map(index -> blobs.get(index).digest()).toList());
+                    indexes.stream().map(index -> blobs.get(index).digest()).toList(),
+                    false);
             transport.sendRequest(map.getNode(nodeId).endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
                 countCopies(nodeId, response, indexes, copyCounts);
                 pendingNodeIds.remove(nodeId);
@@ -72,7 +73,7 @@ public final class CopyCounter {
     }
 
     private void countCopies(int nodeId, Response response, List<Integer> indexes, int[] copyCounts) {
-        if (response instanceof Response.Holdings(long _, List<Holding> holdings)) {
+        if (response instanceof Response.Holdings(long _, List<Holding> holdings, _)) {
             for (int position = 0; position < holdings.size(); position++) {
                 Holding holding = holdings.get(position);
                 if (holding == Holding.HELD || holding == Holding.ACKNOWLEDGED) {

@@ -91,6 +91,6 @@ final class InMemoryStore implements BlobDriver, Transport {
                                 && !(target.name().equals("node-0") && digestsAbsentFromFirstNode.contains(digest)))
                         .map(isHeld -> isHeld ? Holding.ACKNOWLEDGED : Holding.ABSENT)
                         .toList();
-        handler.accept(new Response.Holdings(1, holdings));
+        handler.accept(new Response.Holdings(1, holdings, true));
     }
 }

@@ -166,7 +166,7 @@ final class ExistenceCheck extends LookupOperation {
             questions.forEach(question -> digests.add(question.entry().digest));
             peer.sendRequest(
                     Lane.INTERACTIVE,
-                    new CheckDigests(routedEpoch, digests),
+                    new CheckDigests(routedEpoch, digests, false),
                     REQUEST_TIMEOUT_NANOS,
                     response -> handleResponse(questions, response));
         });
@@ -181,7 +181,7 @@ final class ExistenceCheck extends LookupOperation {
             return;
         }
         List<Holding> holdings = null;
-        if (!(response instanceof Holdings(long epoch, List<Holding> reported))
+        if (!(response instanceof Holdings(long epoch, List<Holding> reported, _))
                 || reported.size() != questions.size()) {
             recordFailure(convertToFailure(response));
         } else if (checkEpoch(epoch, questions.getFirst().answers().route)) {

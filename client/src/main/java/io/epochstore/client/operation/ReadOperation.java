@@ -248,7 +248,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             if (response instanceof Absent) {
                 handleAbsentResponse();
             }
-            boolean isAbsent = response instanceof Absent(long epoch) && checkEpoch(epoch, current.route);
+            boolean isAbsent = response instanceof Absent(long epoch, _) && checkEpoch(epoch, current.route);
             current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
             advance();
         });

@@ -1,5 +1,6 @@
 package io.epochstore.core.map;
 
+import io.epochstore.core.codec.Since;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,18 +12,42 @@ import java.util.Set;
  * @param syncedEpochs an entry for each named node that has synced in its present incarnation
  * @param deferredNodeIds the current members that are substitutes whose backfill is not ordered
  * @param settledEpoch the epoch of the last settle; a sync report for an older epoch is void (P7)
+ * @param retainedEpochs for each named node, the highest synced epoch of its earlier incarnations with the same data (P5)
+ * @param formerHolderIds the nodes that no set names, and that may still hold blobs of the partition
  */
 public record Assignment(
         ReplicaSet current,
         List<ReplicaSet> previous,
         List<SyncedEpoch> syncedEpochs,
         List<Integer> deferredNodeIds,
-        long settledEpoch) {
+        long settledEpoch,
+        @Since(2) List<SyncedEpoch> retainedEpochs,
+        @Since(2) List<Integer> formerHolderIds) {
+
+    /** Creates an assignment without retained epochs or former holders. */
+    public Assignment(
+            ReplicaSet current,
+            List<ReplicaSet> previous,
+            List<SyncedEpoch> syncedEpochs,
+            List<Integer> deferredNodeIds,
+            long settledEpoch) {
+        this(current, previous, syncedEpochs, deferredNodeIds, settledEpoch, List.of(), List.of());
+    }
+
     /** Returns the node's synced epoch, or 0 if it has no entry. */
     public long getSyncedEpoch(int nodeId) {
-        for (int index = 0; index < syncedEpochs.size(); index++) {
-            if (syncedEpochs.get(index).nodeId() == nodeId) {
-                return syncedEpochs.get(index).epoch();
+        return getEpoch(syncedEpochs, nodeId);
+    }
+
+    /** Returns the node's retained epoch, or 0 if it has no entry. */
+    public long getRetainedEpoch(int nodeId) {
+        return getEpoch(retainedEpochs, nodeId);
+    }
+
+    private static long getEpoch(List<SyncedEpoch> entries, int nodeId) {
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index).nodeId() == nodeId) {
+                return entries.get(index).epoch();
             }
         }
         return 0;

@@ -3,8 +3,10 @@ package io.epochstore.core.map;
 import io.epochstore.core.Digest;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes in ascending order of ID. A retired node is removed some time after no set names it.
  * @param assignments indexed by partition; empty until the first three nodes are added
  * @param lostDigests blobs that an operator has declared to have no intact copy
+ * @param clusterVersion the committed version, which decides the commands, settings and formats in use
  */
 public record ClusterMap(
         UUID clusterId,
@@ -24,8 +27,34 @@ public record ClusterMap(
         Settings settings,
         List<NodeInfo> nodes,
         List<Assignment> assignments,
-        List<Digest> lostDigests) {
+        List<LostDigest> lostDigests,
+        @Since(2) int clusterVersion) {
     public static final Codec<ClusterMap> CODEC = Codecs.derive(ClusterMap.class);
+
+    public ClusterMap {
+        // Version 1 does not store the field.
+        clusterVersion = Math.max(1, clusterVersion);
+    }
+
+    /** Creates a map of this build's newest version. */
+    public ClusterMap(
+            UUID clusterId,
+            long epoch,
+            int partitionBits,
+            Settings settings,
+            List<NodeInfo> nodes,
+            List<Assignment> assignments,
+            List<LostDigest> lostDigests) {
+        this(
+                clusterId,
+                epoch,
+                partitionBits,
+                settings,
+                nodes,
+                assignments,
+                lostDigests,
+                ProcessVersion.CURRENT.maxVersion());
+    }
 
     public int getPartitionCount() {
         return 1 << partitionBits;
@@ -90,15 +119,21 @@ public record ClusterMap(
                 .toList();
     }
 
-    /** Counts the full holders of {@code assignment} that are live. Repair takes the lowest count first. */
+    /** Counts the full holders of {@code assignment} that are live and have space. Repair takes the lowest count first. */
     public int countLiveCopies(Assignment assignment) {
         int count = 0;
         for (SyncedEpoch entry : assignment.syncedEpochs()) {
-            if (getNode(entry.nodeId()).isLive()) {
+            NodeInfo node = getNode(entry.nodeId());
+            if (node.isLive() && !node.isFull()) {
                 count++;
             }
         }
         return count;
+    }
+
+    /** Whether an operator has declared a member of {@code set} lost. */
+    public boolean hasDeclaredMember(ReplicaSet set) {
+        return set.listNodeIds().stream().anyMatch(id -> getNode(id).isDeclaredLostTo(set));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochstore.core.map;
 
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,12 @@ public final class CoverRule {
     public enum Clause {
         /** (a) Two members that have not restarted intersect every write quorum. */
         TWO_INTACT_MEMBERS,
-        /** (b) Every member that is not lost, if at most one is lost or an operator has declared the loss. */
+        /** (b) Every member that is not lost, if at most one is lost and it cannot hold the only copy of a blob. */
         ALL_SURVIVING_MEMBERS,
         /** (c) One node that has synced past the end of the set. */
-        SYNCED_NODE
+        SYNCED_NODE,
+        /** (d) Every member that is not lost and every former holder that is up, if all lost members are declared. */
+        DECLARED_LOSS
     }
 
     private CoverRule() {}
@@ -42,31 +45,59 @@ public final class CoverRule {
         int intactCount = 0;
         int lostCount = 0;
         boolean hasAllSurvivors = true;
+        boolean canOmitLost = true;
+        boolean isLossDeclared = true;
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             NodeInfo member = map.getNode(set.getNodeId(index));
             boolean isInGroup = group.test(member.id());
             if (isInGroup && !member.hasRestartedSince(set)) {
                 intactCount++;
             }
+            // A member that lacks some records is lost, but must still answer for the others.
+            hasAllSurvivors &= isInGroup || member.isGone() || member.isReformattedSince(set);
             if (member.isLostTo(set)) {
                 lostCount++;
-            } else if (!isInGroup) {
-                hasAllSurvivors = false;
+                canOmitLost &= isInGroup || canOmitMember(assignment, set, member, group);
+                isLossDeclared &= member.isDeclaredLostTo(set);
             }
         }
         if (intactCount >= ReplicaSet.WRITE_QUORUM) {
             return Clause.TWO_INTACT_MEMBERS;
         }
-        if (hasAllSurvivors && (lostCount <= 1 || set.isLossDeclared())) {
+        if (hasAllSurvivors && lostCount <= 1 && canOmitLost) {
             return Clause.ALL_SURVIVING_MEMBERS;
         }
-        if (!set.isCurrent()) {
-            for (SyncedEpoch entry : assignment.syncedEpochs()) {
-                if (entry.epoch() >= set.endEpoch() && group.test(entry.nodeId())) {
-                    return Clause.SYNCED_NODE;
-                }
+        if (countEntriesPastEnd(assignment.syncedEpochs(), set, group) > 0) {
+            return Clause.SYNCED_NODE;
+        }
+        return hasAllSurvivors && isLossDeclared && hasFormerHolders(map, assignment, group)
+                ? Clause.DECLARED_LOSS
+                : null;
+    }
+
+    /**
+     * A {@code FAILED} member may hold the only copy of a blob, if a survivor's disk is old. Two nodes that had synced
+     * before they restarted rule that out, since only one of their disks can be old.
+     */
+    private static boolean canOmitMember(Assignment assignment, ReplicaSet set, NodeInfo member, IntPredicate group) {
+        return member.isReformattedSince(set)
+                || set.hasMark(member.id(), ReplicaSet.Mark.NEVER_LIVE)
+                || countEntriesPastEnd(assignment.retainedEpochs(), set, group) >= ReplicaSet.WRITE_QUORUM;
+    }
+
+    private static int countEntriesPastEnd(List<SyncedEpoch> entries, ReplicaSet set, IntPredicate group) {
+        int count = 0;
+        for (SyncedEpoch entry : entries) {
+            if (!set.isCurrent() && entry.epoch() >= set.endEpoch() && group.test(entry.nodeId())) {
+                count++;
             }
         }
-        return null;
+        return count;
+    }
+
+    /** A declaration gives up only the blobs that no running node can hand over. */
+    private static boolean hasFormerHolders(ClusterMap map, Assignment assignment, IntPredicate group) {
+        return assignment.formerHolderIds().stream()
+                .allMatch(id -> group.test(id) || map.getNode(id).health() != NodeHealth.UP);
     }
 }

@@ -1,10 +1,10 @@
 package io.epochstore.core.map;
 
-import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.CompressedCodec;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.settings.Settings;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the new and the changed nodes
  * @param settings null if unchanged
  * @param lostDigests null if unchanged
+ * @param clusterVersion 0 if unchanged
  */
 public record MapDelta(
         long epoch,
@@ -25,7 +26,8 @@ public record MapDelta(
         List<Integer> removedNodeIds,
         List<Change> changes,
         @Nullable Settings settings,
-        @Nullable List<Digest> lostDigests) {
+        @Nullable List<LostDigest> lostDigests,
+        @Since(2) int clusterVersion) {
     /** Compressed, because the ledger sends each delta to every node. */
     public static final Codec<MapDelta> CODEC =
             new CompressedCodec<>(Codecs.derive(MapDelta.class), Limits.MAX_RESPONSE_FRAME_BYTES);
@@ -45,7 +47,8 @@ public record MapDelta(
                 Objects.requireNonNullElse(settings, map.settings()),
                 applyToNodes(map),
                 applyToAssignments(map),
-                Objects.requireNonNullElse(lostDigests, map.lostDigests()));
+                Objects.requireNonNullElse(lostDigests, map.lostDigests()),
+                Math.max(clusterVersion, map.clusterVersion()));
     }
 
     private List<NodeInfo> applyToNodes(ClusterMap map) {

@@ -1,5 +1,6 @@
 package io.epochstore.core.map;
 
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.UUID;
 
@@ -10,6 +11,11 @@ import java.util.UUID;
  * @param incarnation the epoch of the node's latest registration (P1)
  * @param storeIncarnation the epoch of its first registration with the present {@code storeId}
  * @param stopRequestEpoch the epoch of the maintenance request that it is in (P8), or 0
+ * @param lossEpoch the epoch in which it last became {@code FAILED} or registered without some of its data, or 0. It
+ *     acknowledges no write below that epoch (P9).
+ * @param isLossDeclared whether it is {@code FAILED}, and an operator has accepted the loss of its copies (P5)
+ * @param isRetiring whether it is to release the partitions that it has been drained of (P10)
+ * @param isFull whether it accepts no more data, so that substitutes take its writes
  */
 public record NodeInfo(
         int id,
@@ -19,7 +25,37 @@ public record NodeInfo(
         long storeIncarnation,
         NodeState state,
         NodeHealth health,
-        long stopRequestEpoch) {
+        long stopRequestEpoch,
+        @Since(2) long lossEpoch,
+        @Since(2) boolean isLossDeclared,
+        @Since(2) boolean isRetiring,
+        @Since(2) boolean isFull) {
+
+    /** Creates a node that has lost nothing, and is neither retiring nor full. */
+    public NodeInfo(
+            int id,
+            NodeProfile profile,
+            UUID storeId,
+            long incarnation,
+            long storeIncarnation,
+            NodeState state,
+            NodeHealth health,
+            long stopRequestEpoch) {
+        this(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                0,
+                false,
+                false,
+                false);
+    }
+
     public String name() {
         return profile.endpoint().name();
     }
@@ -48,16 +84,121 @@ public record NodeInfo(
         return storeIncarnation > set.startEpoch();
     }
 
-    /** Whether the copies that the node acknowledged as a member of {@code set} are presumed gone. */
+    /** Whether some copies that the node had as a member of {@code set} are gone for good. */
+    public boolean hasLostDataOf(ReplicaSet set) {
+        return isReformattedSince(set) || set.hasMark(id, ReplicaSet.Mark.MISSING_RECORDS);
+    }
+
+    /** Whether the node is not expected to answer again. */
+    public boolean isGone() {
+        return health == NodeHealth.FAILED || state == NodeState.RETIRED;
+    }
+
+    /** Whether copies that the node acknowledged as a member of {@code set} are presumed gone. */
     public boolean isLostTo(ReplicaSet set) {
-        return health == NodeHealth.FAILED || state == NodeState.RETIRED || isReformattedSince(set);
+        return isGone() || hasLostDataOf(set);
+    }
+
+    /** Whether an operator has accepted the loss of all that the node cannot show of {@code set}. */
+    public boolean isDeclaredLostTo(ReplicaSet set) {
+        return isLossDeclared
+                || (set.hasMark(id, ReplicaSet.Mark.LOSS_DECLARED) && (isReformattedSince(set) || !isGone()));
+    }
+
+    public NodeInfo withIncarnation(
+            NodeProfile newProfile, UUID newStoreId, long newIncarnation, long newStoreIncarnation) {
+        return new NodeInfo(
+                id,
+                newProfile,
+                newStoreId,
+                newIncarnation,
+                newStoreIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                isRetiring,
+                isFull);
     }
 
     public NodeInfo withState(NodeState newState, long newStopRequestEpoch) {
-        return new NodeInfo(id, profile, storeId, incarnation, storeIncarnation, newState, health, newStopRequestEpoch);
+        return new NodeInfo(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                newState,
+                health,
+                newStopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                isRetiring,
+                isFull);
     }
 
     public NodeInfo withHealth(NodeHealth newHealth) {
-        return new NodeInfo(id, profile, storeId, incarnation, storeIncarnation, state, newHealth, stopRequestEpoch);
+        return new NodeInfo(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                newHealth,
+                stopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                isRetiring,
+                isFull);
+    }
+
+    public NodeInfo withLoss(long newLossEpoch, boolean newIsLossDeclared) {
+        return new NodeInfo(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                newLossEpoch,
+                newIsLossDeclared,
+                isRetiring,
+                isFull);
+    }
+
+    public NodeInfo withRetiring(boolean newIsRetiring) {
+        return new NodeInfo(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                newIsRetiring,
+                isFull);
+    }
+
+    public NodeInfo withFull(boolean newIsFull) {
+        return new NodeInfo(
+                id,
+                profile,
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                isRetiring,
+                newIsFull);
     }
 }

@@ -80,9 +80,13 @@ public sealed interface BlobRequest extends Request {
         }
     }
 
-    /** Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}. */
+    /**
+     * Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}.
+     *
+     * @param shouldVerify whether a copy counts only after the node has read it
+     */
     @Tag(15)
-    record CheckDigests(long epoch, List<Digest> digests) implements BlobRequest {}
+    record CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) implements BlobRequest {}
 
     /**
      * Asks for a linearizable read of the ledger's epoch that begins after this request arrives (P6). Answered by {@link

@@ -26,6 +26,8 @@ public enum ErrorCode {
     /** The connection or registration is meant for another cluster or another process. */
     WRONG_TARGET,
     NOT_LEADER,
-    /** The ledger refuses the registration for good, as it does for a retired node's data directory. */
-    REGISTRATION_REFUSED
+    /** The ledger refuses the registration for good, as it does for another node's data directory. */
+    REGISTRATION_REFUSED,
+    /** The data directory belongs to a retired node, which may only hand its blobs over (P10). */
+    RETIRED
 }

@@ -2,8 +2,10 @@ package io.epochstore.core.message;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +17,23 @@ public sealed interface LedgerRequest extends Request {
      * incarnation, if that is still the node's latest.
      *
      * @param storedEpoch the highest epoch that the data directory knows of, or 0
+     * @param lostPartitions those in which recovery lacks records that were durable
      */
     @Tag(30)
-    record Register(UUID clusterId, NodeProfile profile, UUID storeId, UUID startId, long storedEpoch)
-            implements LedgerRequest {}
+    record Register(
+            UUID clusterId,
+            NodeProfile profile,
+            UUID storeId,
+            UUID startId,
+            long storedEpoch,
+            @Since(2) @Nullable ProcessVersion version,
+            @Since(2) List<Integer> lostPartitions)
+            implements LedgerRequest {
+        /** Creates the request of a process of this build whose store lacks nothing. */
+        public Register(UUID clusterId, NodeProfile profile, UUID storeId, UUID startId, long storedEpoch) {
+            this(clusterId, profile, storeId, startId, storedEpoch, ProcessVersion.CURRENT, List.of());
+        }
+    }
 
     /**
      * Sent by a registered node to every member twice a second, and sooner when it has news. Answered by {@link
@@ -29,6 +44,9 @@ public sealed interface LedgerRequest extends Request {
      * @param reports repeated until the map reflects them or makes them void
      * @param partitionUsage every partition that the node holds; null in most heartbeats
      * @param unavailableDigests some blobs that sync needs and of which every reachable copy is damaged or missing
+     * @param holderReports repeated until the map reflects them
+     * @param damagedPartitions those with a copy that is known to be damaged or unreadable
+     * @param laggingPartitions the node's current partitions in which sync has been behind for several seconds
      */
     @Tag(31)
     record Heartbeat(
@@ -40,8 +58,14 @@ public sealed interface LedgerRequest extends Request {
             List<SyncReport> reports,
             NodeStatistics statistics,
             @Nullable List<PartitionUsage> partitionUsage,
-            List<Digest> unavailableDigests)
+            List<Digest> unavailableDigests,
+            List<HolderReport> holderReports,
+            List<Integer> damagedPartitions,
+            List<Integer> laggingPartitions)
             implements LedgerRequest {}
+
+    /** Whether the sender held blobs of {@code partition} at {@code epoch}, in which no set of it named the sender. */
+    record HolderReport(int partition, long epoch, boolean isHeld) {}
 
     /**
      * The sender claims {@code epoch} as its synced epoch of {@code partition} (P7).
@@ -54,7 +78,11 @@ public sealed interface LedgerRequest extends Request {
         }
     }
 
-    /** P9. Any member answers at once with {@link Response.ProbeAck}, with no consensus and no disk access. */
+    /**
+     * P9. Any member answers at once with {@link Response.ProbeAck}, with no consensus and no disk access.
+     *
+     * @param nodeId the sender, or 0 if it is not a registered node
+     */
     @Tag(32)
-    record ProbeMajority() implements LedgerRequest {}
+    record ProbeMajority(int nodeId) implements LedgerRequest {}
 }

@@ -3,6 +3,7 @@ package io.epochstore.core.message;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.runtime.Endpoint;
 
 /** A message to a storage node or a ledger member. Any request may be answered by a {@link Response.Failure}. */
 public sealed interface Request
@@ -12,7 +13,9 @@ public sealed interface Request
                 Request.GetMap,
                 Request.Ping,
                 Request.MemberCall,
-                Request.GetInventory {
+                Request.GetInventory,
+                Request.RaiseMark,
+                Request.AnnounceMap {
     Codec<Request> CODEC = Codecs.derive(Request.class);
 
     /**
@@ -36,4 +39,12 @@ public sealed interface Request
     /** Answered by {@link Response.Inventory}, also by a storage node that is not registered. For a ledger's recovery. */
     @Tag(4)
     record GetInventory() implements Request {}
+
+    /** Answered by {@link Response.Mark} once the storage node's mark is durably at least {@code mark}. */
+    @Tag(5)
+    record RaiseMark(HighWaterMark mark) implements Request {}
+
+    /** Tells a storage node that {@code source} has the map of {@code epoch}. Answered by {@link Response.Done}. */
+    @Tag(6)
+    record AnnounceMap(long epoch, Endpoint source) implements Request {}
 }

@@ -49,6 +49,10 @@ public sealed interface Response {
     @Tag(6)
     record Inventory(long epoch, UUID storeId, List<Integer> partitions) implements Response {}
 
+    /** The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of. */
+    @Tag(7)
+    record Mark(UUID storeId, HighWaterMark mark, long epoch) implements Response {}
+
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
     record Content(long epoch, long size, Payload payload) implements Response, PayloadCarrier {
@@ -66,9 +70,13 @@ public sealed interface Response {
         }
     }
 
-    /** The node had no copy at {@code epoch}, which is at least the request's. */
+    /**
+     * The node had no copy at {@code epoch}, which is at least the request's.
+     *
+     * @param hasLease whether it held an epoch lease at that moment (P6)
+     */
     @Tag(11)
-    record Absent(long epoch) implements Response {}
+    record Absent(long epoch, boolean hasLease) implements Response {}
 
     /** The node's copy is durable, and acknowledged in the request's {@code epoch}. */
     @Tag(12)
@@ -76,7 +84,7 @@ public sealed interface Response {
 
     /** One answer for each digest of the request, in order, all at {@code epoch}. */
     @Tag(13)
-    record Holdings(long epoch, List<Holding> holdings) implements Response {}
+    record Holdings(long epoch, List<Holding> holdings, boolean hasLease) implements Response {}
 
     /** No epoch above {@code epoch} was committed when the request arrived. */
     @Tag(14)
@@ -106,9 +114,13 @@ public sealed interface Response {
         }
     }
 
-    /** The registration was committed in the epoch {@code incarnation}. */
+    /**
+     * The registration was committed in the epoch {@code incarnation}.
+     *
+     * @param supersededIncarnation the node's incarnation before that, or 0 if its name is new
+     */
     @Tag(30)
-    record Registered(UUID startId, int nodeId, long incarnation) implements Response {}
+    record Registered(UUID startId, int nodeId, long incarnation, long supersededIncarnation) implements Response {}
 
     /**
      * A member's answer to a heartbeat.
@@ -128,6 +140,7 @@ public sealed interface Response {
      * @param epoch the epoch after {@code appliedIndex}; 0 until the member has caught up after its start, since its log
      *     may be from an old disk
      * @param minSpacingMicros the least time between two probes of one node
+     * @param minWriteEpoch the sender's {@code lossEpoch} in the map of {@code epoch}
      */
     @Tag(32)
     record ProbeAck(
@@ -136,6 +149,7 @@ public sealed interface Response {
             long epoch,
             long appliedIndex,
             long lastLogIndex,
-            int minSpacingMicros)
+            int minSpacingMicros,
+            long minWriteEpoch)
             implements Response {}
 }

@@ -6,11 +6,17 @@ import static io.epochstore.core.map.TestMaps.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.CoverRule.Clause;
+import io.epochstore.core.map.ReplicaSet.Mark;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CoverRuleTest {
-    private final Assignment assignment = createAssignment(false);
+    private final Assignment assignment = createAssignment();
+    private final ClusterMap failedAndRestarted = createMap(
+            createNode(1, 1, 1, NodeHealth.FAILED),
+            createNode(2, 12, 1, NodeHealth.UP),
+            createNode(3, 12, 1, NodeHealth.UP));
 
     @Test
     void twoIntactMembersCoverASet() {
@@ -31,7 +37,78 @@ class CoverRuleTest {
         ClusterMap map = createMap(createNode(1, 1, 1, NodeHealth.FAILED), createNode(2, 7, 7, NodeHealth.UP));
 
         assertThat(findClause(map, assignment, 2, 3)).isNull();
-        assertThat(findClause(map, createAssignment(true), 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        ClusterMap declaredMap = createMap(map.getNode(1).withLoss(15, true), map.getNode(2));
+        Assignment declared = markMember(2, Mark.LOSS_DECLARED);
+        assertThat(findClause(declaredMap, assignment, 2, 3)).isNull();
+        assertThat(findClause(map, declared, 2, 3)).isNull();
+        assertThat(findClause(declaredMap, declared, 3)).isEqualTo(Clause.DECLARED_LOSS);
+    }
+
+    @Test
+    void failedMemberMustAnswerIfASurvivorHasRestarted() {
+        assertThat(findClause(failedAndRestarted, assignment, 2, 3)).isNull();
+        assertThat(findClause(failedAndRestarted, assignment, 1, 2, 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+    }
+
+    @Test
+    void failedMemberThatWasNeverLiveIsOmitted() {
+        assertThat(findClause(failedAndRestarted, markMember(1, Mark.NEVER_LIVE), 2, 3))
+                .isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        assertThat(findClause(failedAndRestarted, markMember(2, Mark.NEVER_LIVE), 2, 3))
+                .isNull();
+    }
+
+    @Test
+    void failedMemberIsOmittedOnceTwoSurvivorsHadSynced() {
+        Assignment bothSynced = extendAssignment(List.of(new SyncedEpoch(2, 10), new SyncedEpoch(3, 11)), List.of());
+        Assignment oneSynced = extendAssignment(List.of(new SyncedEpoch(2, 10), new SyncedEpoch(3, 9)), List.of());
+
+        assertThat(findClause(failedAndRestarted, bothSynced, 2, 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        assertThat(findClause(failedAndRestarted, oneSynced, 2, 3)).isNull();
+    }
+
+    @Test
+    void declarationDoesNotExcuseAMemberThatFailsLater() {
+        ClusterMap map = createMap(createDeclaredNode(1), createNode(2, 1, 1, NodeHealth.FAILED));
+
+        assertThat(findClause(map, assignment, 3)).isNull();
+    }
+
+    @Test
+    void declaredLossNeedsTheFormerHoldersThatAreUp() {
+        Assignment withFormerHolder = extendAssignment(List.of(), List.of(6));
+        ClusterMap map = createMap(createDeclaredNode(1), createDeclaredNode(2), createNode(6, 1, 1, NodeHealth.UP));
+        ClusterMap mapWithoutHolder =
+                createMap(createDeclaredNode(1), createDeclaredNode(2), createNode(6, 1, 1, NodeHealth.DOWN));
+
+        assertThat(findClause(map, withFormerHolder, 3)).isNull();
+        assertThat(findClause(map, withFormerHolder, 3, 6)).isEqualTo(Clause.DECLARED_LOSS);
+        assertThat(findClause(mapWithoutHolder, withFormerHolder, 3)).isEqualTo(Clause.DECLARED_LOSS);
+    }
+
+    @Test
+    void memberWithMissingRecordsIsLostAndMustAnswer() {
+        ClusterMap map = createMap(createNode(1, 7, 1, NodeHealth.UP), createNode(2, 7, 1, NodeHealth.UP));
+        ClusterMap mapWithEmptyDisk = createMap(map.getNode(1), createNode(2, 7, 7, NodeHealth.UP));
+        Assignment marked = markMember(1, Mark.MISSING_RECORDS);
+
+        assertThat(findClause(map, marked, 2, 3)).isNull();
+        assertThat(findClause(map, marked, 1, 2, 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        assertThat(findClause(mapWithEmptyDisk, marked, 1, 2, 3)).isNull();
+    }
+
+    private static NodeInfo createDeclaredNode(int nodeId) {
+        return createNode(nodeId, 1, 1, NodeHealth.FAILED).withLoss(15, true);
+    }
+
+    private Assignment markMember(int nodeId, Mark mark) {
+        ReplicaSet marked = assignment.previous().getFirst().withMark(nodeId, mark, true);
+        return new Assignment(assignment.current(), List.of(marked), List.of(), List.of(), 5);
+    }
+
+    private Assignment extendAssignment(List<SyncedEpoch> retainedEpochs, List<Integer> formerHolderIds) {
+        return new Assignment(
+                assignment.current(), assignment.previous(), List.of(), List.of(), 5, retainedEpochs, formerHolderIds);
     }
 
     @Test
@@ -43,7 +120,7 @@ class CoverRuleTest {
 
     @Test
     void nodeSyncedPastTheEndCoversOnlyAPreviousSet() {
-        Assignment synced = createAssignment(false, new SyncedEpoch(4, 10), new SyncedEpoch(5, 9));
+        Assignment synced = createAssignment(new SyncedEpoch(4, 10), new SyncedEpoch(5, 9));
 
         assertThat(findClause(createMap(), synced, 4)).isEqualTo(Clause.SYNCED_NODE);
         assertThat(findClause(createMap(), synced, 5)).isNull();

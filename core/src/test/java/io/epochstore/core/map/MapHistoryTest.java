@@ -54,7 +54,8 @@ class MapHistoryTest {
                     List.of(),
                     List.of(),
                     null,
-                    null);
+                    null,
+                    0);
             source.adoptNext(delta.applyTo(source.findMap()), delta);
         }
     }

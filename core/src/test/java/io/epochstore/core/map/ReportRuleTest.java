@@ -8,7 +8,7 @@ class ReportRuleTest {
     @Test
     void reportCountsOnlyWhenItFirstReachesTheEndOfASet() {
         ClusterMap map = TestMaps.createMap();
-        Assignment assignment = TestMaps.createAssignment(false, new SyncedEpoch(3, 10));
+        Assignment assignment = TestMaps.createAssignment(new SyncedEpoch(3, 10));
 
         assertThat(ReportRule.isReportRelevant(map, assignment, 4, 10)).isTrue();
         assertThat(ReportRule.isReportRelevant(map, assignment, 4, 9)).isFalse();
@@ -20,7 +20,7 @@ class ReportRuleTest {
     void reportCountsWhenItReachesAMaintenanceRequest() {
         ClusterMap map = TestMaps.createMap(
                 TestMaps.createNode(5, 1, 1, NodeHealth.UP).withState(NodeState.ENTERING_MAINTENANCE, 15));
-        Assignment assignment = TestMaps.createAssignment(false, new SyncedEpoch(3, 10));
+        Assignment assignment = TestMaps.createAssignment(new SyncedEpoch(3, 10));
 
         assertThat(ReportRule.isReportRelevant(map, assignment, 3, 15)).isTrue();
         assertThat(ReportRule.isReportRelevant(map, assignment, 3, 14)).isFalse();

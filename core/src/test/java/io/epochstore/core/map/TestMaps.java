@@ -20,13 +20,13 @@ final class TestMaps {
                 .mapToObj(id -> createNode(id, 1, 1, NodeHealth.UP))
                 .toList();
         ClusterMap map = new ClusterMap(new UUID(0, 0), 19, 1, Settings.DEFAULTS, nodes, List.of(), List.of());
-        return new MapDelta(20, List.of(changedNodes), List.of(), List.of(), null, null).applyTo(map);
+        return new MapDelta(20, List.of(changedNodes), List.of(), List.of(), null, null, 0).applyTo(map);
     }
 
     /** Returns an assignment to nodes 3, 4 and 5, which replaced nodes 1, 2 and 3 in epoch 10. */
-    static Assignment createAssignment(boolean isLossDeclared, SyncedEpoch... syncedEpochs) {
-        ReplicaSet previous = new ReplicaSet(1, 2, 3, 5, 10, isLossDeclared);
+    static Assignment createAssignment(SyncedEpoch... syncedEpochs) {
+        ReplicaSet previous = new ReplicaSet(1, 2, 3, 5, 10, 0);
         return new Assignment(
-                new ReplicaSet(3, 4, 5, 10, 0, false), List.of(previous), List.of(syncedEpochs), List.of(), 5);
+                new ReplicaSet(3, 4, 5, 10, 0, 0), List.of(previous), List.of(syncedEpochs), List.of(), 5);
     }
 }

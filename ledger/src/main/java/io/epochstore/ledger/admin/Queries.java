@@ -136,7 +136,7 @@ final class Queries {
         }
         List<Endpoint> nodes = map.listEndpoints();
         List<Response> responses = context.client()
-                .askNodes(nodes, new BlobRequest.CheckDigests(map.epoch(), List.of(digest)), NODE_TIMEOUT);
+                .askNodes(nodes, new BlobRequest.CheckDigests(map.epoch(), List.of(digest), false), NODE_TIMEOUT);
         List<String> holders = new ArrayList<>();
         List<String> unknown = new ArrayList<>();
         for (int index = 0; index < nodes.size(); index++) {

@@ -5,6 +5,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -83,7 +84,10 @@ final class AdmissionProbe {
     /** A removal needs holders and targets anywhere in the cluster. A declared loss needs the named nodes to be silent. */
     private boolean needsProbe(NodeInfo node) {
         if (request.type().isRemoval()) {
-            return node.isLive() && node.state() != NodeState.PENDING;
+            // A node in maintenance is no live copy, but it can be part of the cover that a retire needs.
+            boolean isCandidate = node.isLive()
+                    || (request.type() == OperationType.RETIRE && node.state().isMaintenance());
+            return isCandidate && node.state() != NodeState.PENDING;
         }
         return request.type() == OperationType.DECLARE_LOSS
                 && request.nodeNames().contains(node.name());
@@ -134,14 +138,24 @@ final class AdmissionProbe {
     private Command createCommand() {
         NavigableMap<Integer, AdmissionEvidence.Space> spaceByNodeId = new TreeMap<>();
         Set<Digest> unavailableDigests = new HashSet<>();
+        NavigableMap<Integer, List<Integer>> deficientPartitions = new TreeMap<>();
         heartbeats.observeNodes().forEach((nodeId, observed) -> {
             NodeStatistics statistics = observed.getStatistics();
             spaceByNodeId.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
             unavailableDigests.addAll(observed.listUnavailableDigests());
+            if (request.type() == OperationType.MAINTENANCE
+                    && responders.containsKey(nodeId)
+                    && observed.lastHeartbeat() instanceof LedgerRequest.Heartbeat heartbeat) {
+                deficientPartitions.put(
+                        nodeId,
+                        Stream.concat(heartbeat.damagedPartitions().stream(), heartbeat.laggingPartitions().stream())
+                                .toList());
+            }
         });
         List<Digest> digests =
                 request.digests().stream().filter(unavailableDigests::contains).toList();
-        AdmissionEvidence evidence = new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests);
+        AdmissionEvidence evidence =
+                new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions);
         return new Command.SubmitOperation(loop.readWallClockMillis(), request, evidence);
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
@@ -69,7 +70,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         registrar = new Registrar(loop, transport, ledger, movedBytes);
         reports = new ReportBatcher(loop, ledger, heartbeats);
         failureDetector = new FailureDetector(loop, ledger);
-        placement = new PlacementDriver(loop, ledger, heartbeats);
+        placement = new PlacementDriver(loop, transport, ledger, heartbeats);
         admin = new AdminService(loop, transport, ledger, heartbeats, this::collectMemberFacts);
     }
 
@@ -95,7 +96,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
         switch (request) {
-            case LedgerRequest.ProbeMajority _ -> responder.accept(createProbeAck());
+            case LedgerRequest.ProbeMajority probe -> responder.accept(createProbeAck(probe));
             case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
             case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
             case LedgerRequest.Register register -> {
@@ -111,7 +112,8 @@ public final class Coordinator implements RequestHandler, LogListener {
         }
     }
 
-    private Response createProbeAck() {
+    private Response createProbeAck(LedgerRequest.ProbeMajority probe) {
+        NodeInfo node = ledger.getMap().findNode(probe.nodeId());
         LogStatus status = ledger.getStatus();
         return new Response.ProbeAck(
                 status.memberName(),
@@ -119,7 +121,8 @@ public final class Coordinator implements RequestHandler, LogListener {
                 getReportedEpoch(status),
                 ledger.getAppliedIndex(),
                 status.lastLogIndex(),
-                probeSpacingMicros);
+                probeSpacingMicros,
+                node == null ? 0 : node.lossEpoch());
     }
 
     /** Returns the spacing at which nodes that each probe a bare majority send a member {@code majority_probe_rate}. */

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Transport;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeObservation;
@@ -9,6 +10,7 @@ import io.epochstore.ledger.planner.Planner;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.status.OperationProgress;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -22,20 +24,22 @@ final class PlacementDriver {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** What one run of the planner asks for. Each command takes the time at which it is proposed. */
-    private record Decision(List<LongFunction<Command>> commands, boolean isWaitingForGate) {}
+    private record Decision(List<LongFunction<Command>> commands, boolean isWaitingForGate, boolean hasDeclaredGates) {}
 
     private final EventLoop loop;
     private final LocalLedger ledger;
     private final HeartbeatTable heartbeats;
     private final BatchTrigger trigger;
+    private final LossFence lossFence;
     private boolean isWaitingForGate;
     private BitSet liveness = new BitSet();
 
-    PlacementDriver(EventLoop loop, LocalLedger ledger, HeartbeatTable heartbeats) {
+    PlacementDriver(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
         trigger = new BatchTrigger(loop, 0, MIN_INTERVAL_NANOS, this::startPlan);
+        lossFence = new LossFence(loop, transport, ledger, this::requestPlan);
     }
 
     void requestPlan() {
@@ -59,12 +63,16 @@ final class PlacementDriver {
         if (!ledger.isLeader()) {
             return false;
         }
+        lossFence.confirmDeclaration();
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
 
         long seed = loop.getRandom().nextLong();
         loop.offload(() -> decideCommands(state, observation, seed), decision -> {
             isWaitingForGate = decision.isWaitingForGate();
+            if (decision.hasDeclaredGates()) {
+                lossFence.openGates();
+            }
             long pauseNanos = decision.commands().isEmpty() ? 0 : ledger.getEpochSpacingNanos();
             submitCommands(decision.commands().iterator(), () -> loop.schedule(pauseNanos, onFinished));
         });
@@ -84,7 +92,8 @@ final class PlacementDriver {
         if (!state.map().hasPlacement()) {
             List<Integer> nodeIds = Planner.placePartitions(state, observation, seed);
             if (!nodeIds.isEmpty()) {
-                return new Decision(List.of(timeMillis -> new Command.PlacePartitions(timeMillis, nodeIds)), false);
+                return new Decision(
+                        List.of(timeMillis -> new Command.PlacePartitions(timeMillis, nodeIds)), false, false);
             }
         }
         Plan plan = Planner.planMoves(state, observation, seed);
@@ -92,7 +101,11 @@ final class PlacementDriver {
                 ? listCompletions(state, observation)
                 : List.of(timeMillis ->
                         new Command.ApplyMoves(timeMillis, plan.moves(), observation.collectAdoptedEpochs()));
-        return new Decision(commands, plan.isWaitingForGate());
+        return new Decision(
+                commands,
+                plan.isWaitingForGate(),
+                plan.isWaitingForGate()
+                        && !ReplacementGate.listDeclaredGates(state).isEmpty());
     }
 
     private static List<LongFunction<Command>> listCompletions(LedgerState state, ClusterObservation observation) {

@@ -35,8 +35,11 @@ final class ReportBatcher {
             BinaryOperator.maxBy(Comparator.comparing(LedgerRequest.SyncReport::hasCover)
                     .thenComparingLong(LedgerRequest.SyncReport::epoch));
 
-    /** The strongest report of each partition. */
-    private record Pending(long incarnation, NavigableMap<Integer, LedgerRequest.SyncReport> reportsByPartition) {}
+    /** The strongest sync report of each partition, and the holder reports of the latest heartbeat. */
+    private record Pending(
+            long incarnation,
+            NavigableMap<Integer, LedgerRequest.SyncReport> reportsByPartition,
+            List<LedgerRequest.HolderReport> holderReports) {}
 
     private final EventLoop loop;
     private final LocalLedger ledger;
@@ -52,17 +55,21 @@ final class ReportBatcher {
     }
 
     void addReports(LedgerRequest.Heartbeat heartbeat) {
-        if (heartbeat.reports().isEmpty()) {
+        Pending pending = pendingByNodeId.get(heartbeat.nodeId());
+        if (pending == null
+                && heartbeat.reports().isEmpty()
+                && heartbeat.holderReports().isEmpty()) {
             return;
         }
-        Pending pending = pendingByNodeId.get(heartbeat.nodeId());
         if (pending == null || pending.incarnation() != heartbeat.incarnation()) {
-            pending = new Pending(heartbeat.incarnation(), new TreeMap<>());
+            pending = new Pending(heartbeat.incarnation(), new TreeMap<>(), new ArrayList<>());
             pendingByNodeId.put(heartbeat.nodeId(), pending);
         }
         for (LedgerRequest.SyncReport report : heartbeat.reports()) {
             pending.reportsByPartition().merge(report.partition(), report, STRONGER_REPORT);
         }
+        pending.holderReports().clear();
+        pending.holderReports().addAll(heartbeat.holderReports());
         trigger.requestRun();
     }
 
@@ -76,9 +83,12 @@ final class ReportBatcher {
             List<LedgerRequest.SyncReport> reports = entry.getValue().reportsByPartition().values().stream()
                     .filter(report -> ReportFilter.isAcceptable(ledger.getMap(), nodeId, incarnation, report))
                     .toList();
-            if (!reports.isEmpty()) {
-                batch.add(new Command.NodeReports(nodeId, incarnation, reports));
-                reportCount += reports.size();
+            List<LedgerRequest.HolderReport> holderReports = entry.getValue().holderReports().stream()
+                    .filter(report -> ReportFilter.isAcceptable(ledger.getMap(), nodeId, incarnation, report))
+                    .toList();
+            if (!reports.isEmpty() || !holderReports.isEmpty()) {
+                batch.add(new Command.NodeReports(nodeId, incarnation, reports, holderReports));
+                reportCount += reports.size() + holderReports.size();
             }
         }
         if (batch.isEmpty()) {

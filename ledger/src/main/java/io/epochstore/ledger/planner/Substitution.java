@@ -100,7 +100,7 @@ final class Substitution {
     private boolean isSettlingAwaited(int partition) {
         ClusterMap map = layout.getState().map();
         return layout.getAssignment(partition).previous().stream()
-                .anyMatch(set -> set.isLossDeclared()
+                .anyMatch(set -> map.hasDeclaredMember(set)
                         || set.listNodeIds().stream()
                                 .anyMatch(id -> map.getNode(id).state() == NodeState.DRAINING
                                         && !layout.isUsed(partition, id)));

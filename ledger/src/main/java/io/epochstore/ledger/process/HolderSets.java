@@ -7,6 +7,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.Response;
+import io.epochstore.ledger.state.Assignments;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +58,8 @@ final class HolderSets {
                 map.settings(),
                 List.copyOf(nodes),
                 assignments,
-                map.lostDigests());
+                map.lostDigests(),
+                map.clusterVersion());
     }
 
     /** A node that answers is not lost to the new sets, even if {@code node} has it as failed or with another disk. */
@@ -65,32 +67,28 @@ final class HolderSets {
         UUID storeId = inventory == null ? node.storeId() : inventory.storeId();
         long storeIncarnation = storeId.equals(node.storeId()) ? node.storeIncarnation() : epoch - 1;
         NodeHealth health = inventory != null && node.health() == NodeHealth.FAILED ? NodeHealth.DOWN : node.health();
-        return new NodeInfo(
-                node.id(),
-                node.profile(),
-                storeId,
-                epoch,
-                storeIncarnation,
-                node.state(),
-                health,
-                node.stopRequestEpoch());
+        // A declared node may have returned in the lost epochs.
+        return node.withIncarnation(node.profile(), storeId, epoch, storeIncarnation)
+                .withHealth(health)
+                .withLoss(node.lossEpoch(), false);
     }
 
     private static Assignment supersedeSets(Assignment assignment, List<Integer> holderIds, long epoch) {
         ReplicaSet current = assignment.current();
         List<Integer> memberIds = current.listNodeIds();
         List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
-        previous.add(ReplicaSet.create(memberIds, current.startEpoch(), epoch, current.isLossDeclared()));
+        previous.add(ReplicaSet.create(memberIds, current.startEpoch(), epoch));
         holderIds.stream().gather(Gatherers.windowFixed(ReplicaSet.SIZE)).forEach(group -> {
             List<Integer> paddedIds =
                     Stream.concat(group.stream(), memberIds.stream()).distinct().toList();
-            previous.add(ReplicaSet.create(paddedIds, epoch - 1, epoch, current.isLossDeclared()));
+            previous.add(ReplicaSet.create(paddedIds, epoch - 1, epoch));
         });
-        return new Assignment(
-                ReplicaSet.create(memberIds, epoch, 0, current.isLossDeclared()),
+        Assignment superseded = new Assignment(
+                ReplicaSet.create(memberIds, epoch, 0),
                 List.copyOf(previous),
                 List.of(),
                 assignment.deferredNodeIds(),
                 assignment.settledEpoch());
+        return Assignments.withFormerHolders(superseded, assignment.formerHolderIds().stream());
     }
 }

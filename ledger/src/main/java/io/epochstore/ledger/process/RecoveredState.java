@@ -3,6 +3,7 @@ package io.epochstore.ledger.process;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.ledger.state.Assignments;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.NodeRecord;
@@ -59,7 +60,8 @@ final class RecoveredState {
                         map.settings(),
                         map.nodes(),
                         assignments,
-                        map.lostDigests())),
+                        map.lostDigests(),
+                        map.clusterVersion())),
                 nodeRecords,
                 partitionRecords,
                 operations,
@@ -99,13 +101,10 @@ final class RecoveredState {
     /** A substitute that has become a home needs the older data too. */
     private static Assignment orderHomeBackfill(Assignment assignment) {
         List<Integer> homeIds = findHomeIds(assignment);
-        return new Assignment(
-                assignment.current(),
-                assignment.previous(),
-                assignment.syncedEpochs(),
+        return Assignments.withDeferredNodeIds(
+                assignment,
                 assignment.deferredNodeIds().stream()
                         .filter(nodeId -> !homeIds.contains(nodeId))
-                        .toList(),
-                assignment.settledEpoch());
+                        .toList());
     }
 }

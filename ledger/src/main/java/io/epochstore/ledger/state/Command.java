@@ -1,9 +1,11 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
@@ -16,7 +18,17 @@ public sealed interface Command {
 
     /** Creates epoch 1. Has no effect on an initialized ledger. */
     @Tag(2)
-    record Initialize(long timeMillis, UUID clusterId, int partitionBits, Settings settings) implements Command {}
+    record Initialize(
+            long timeMillis,
+            UUID clusterId,
+            int partitionBits,
+            Settings settings,
+            @Since(2) int clusterVersion) implements Command {
+        /** Creates a cluster of this build's newest version. */
+        public Initialize(long timeMillis, UUID clusterId, int partitionBits, Settings settings) {
+            this(timeMillis, clusterId, partitionBits, settings, ProcessVersion.CURRENT.maxVersion());
+        }
+    }
 
     /** P1, for a batch of nodes. */
     @Tag(3)
@@ -26,8 +38,12 @@ public sealed interface Command {
     @Tag(4)
     record ApplyReports(long timeMillis, List<NodeReports> nodes) implements Command {}
 
-    /** The sync reports of one node. */
-    record NodeReports(int nodeId, long incarnation, List<LedgerRequest.SyncReport> reports) {}
+    /** The reports of one node. */
+    record NodeReports(
+            int nodeId,
+            long incarnation,
+            List<LedgerRequest.SyncReport> reports,
+            @Since(2) List<LedgerRequest.HolderReport> holderReports) {}
 
     /** Sets the health of each node that is still in the incarnation on which the leader decided. */
     @Tag(5)
@@ -75,4 +91,21 @@ public sealed interface Command {
     /** Adds the nodes' backfill counters to the cluster's total, so that it survives restarts. Makes no epoch. */
     @Tag(13)
     record RecordMovedBytes(NavigableMap<Integer, MovedBytes> countersByNodeId) implements Command {}
+
+    /** Raises the cluster's version, after which no process of an older release can run. */
+    @Tag(14)
+    record CommitVersion(long timeMillis, int version, String operator, String reason) implements Command {}
+
+    /** Sets the fullness of each node that is still in the incarnation on which the leader decided. */
+    @Tag(15)
+    record ChangeFullness(long timeMillis, boolean isFull, NavigableMap<Integer, Long> incarnations)
+            implements Command {}
+
+    /** Puts a declared loss into effect. A majority of the members has applied the operation's epoch (P9). */
+    @Tag(16)
+    record ConfirmLoss(long timeMillis, long operationId) implements Command {}
+
+    /** Opens the gates of nodes that are declared lost. Every lease below {@code minLeaseEpoch} has expired (P4). */
+    @Tag(17)
+    record OpenGates(long minLeaseEpoch) implements Command {}
 }

@@ -3,6 +3,7 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one command to a base state. Committing them creates the next state, and bounds what it retains. */
@@ -37,7 +39,8 @@ final class Draft {
     private final NavigableMap<Long, Operation> operations = new TreeMap<>();
     private final List<UUID> retiredStoreIds = new ArrayList<>();
     private @Nullable Settings settings;
-    private @Nullable List<Digest> lostDigests;
+    private @Nullable List<LostDigest> lostDigests;
+    private int clusterVersion;
     private long movedBytes;
 
     Draft(LedgerState base) {
@@ -51,6 +54,11 @@ final class Draft {
     /** Returns the epoch that committing this draft would make. */
     long getEpoch() {
         return base.getEpoch() + 1;
+    }
+
+    /** Whether the command is replayed from a log of version 1; see {@link Version1Rules}. */
+    boolean isVersion1() {
+        return Version1Rules.appliesTo(base);
     }
 
     /** Returns 0 before the first placement. */
@@ -73,14 +81,21 @@ final class Draft {
         return changed != null ? changed : base.map().getNode(nodeId);
     }
 
-    long countFailedNodes(List<Integer> nodeIds) {
-        return nodeIds.stream()
-                .filter(id -> getNode(id).health() == NodeHealth.FAILED)
-                .count();
+    /** A node that fails is fenced (P9), and one that returns can acknowledge blobs that no declaration concerns (P5). */
+    void setHealth(int nodeId, NodeHealth health) {
+        NodeInfo node = getNode(nodeId);
+        long lossEpoch = health == NodeHealth.FAILED && !isVersion1() ? getEpoch() : node.lossEpoch();
+        putNode(node.withHealth(health).withLoss(lossEpoch, false));
     }
 
     void putNode(NodeInfo node) {
         nodes.put(node.id(), node);
+    }
+
+    void setRetiring(int nodeId, boolean isRetiring) {
+        if (getNode(nodeId).isRetiring() != isRetiring && !isVersion1()) {
+            putNode(getNode(nodeId).withRetiring(isRetiring));
+        }
     }
 
     NodeRecord getNodeRecord(int nodeId) {
@@ -98,6 +113,16 @@ final class Draft {
 
     void putAssignment(int partition, Assignment assignment) {
         assignments.put(partition, assignment);
+    }
+
+    /** Applies {@code change} to each partition that may concern one of {@code nodeIds}, and keeps the results that differ. */
+    void changeAssignments(Collection<Integer> nodeIds, BiFunction<Integer, Assignment, Assignment> change) {
+        for (int partition : base.partitionIndex().listCandidates(new NodeFilter(nodeIds))) {
+            Assignment changed = change.apply(partition, getAssignment(partition));
+            if (!changed.equals(getAssignment(partition))) {
+                putAssignment(partition, changed);
+            }
+        }
     }
 
     PartitionRecord getPartitionRecord(int partition) {
@@ -121,12 +146,20 @@ final class Draft {
         settings = newSettings;
     }
 
-    void addLostDigests(List<Digest> digests) {
-        List<Digest> known = base.map().lostDigests();
-        Set<Digest> added = new LinkedHashSet<>(digests);
-        known.forEach(added::remove);
-        if (!added.isEmpty()) {
-            lostDigests = appendBounded(known, List.copyOf(added), MAX_LOST_DIGESTS);
+    void setClusterVersion(int version) {
+        clusterVersion = version;
+    }
+
+    /** Replaces any earlier declarations of {@code digests}. */
+    void addLostDigests(List<Digest> digests, long epoch) {
+        if (!digests.isEmpty()) {
+            Set<Digest> added = new LinkedHashSet<>(digests);
+            lostDigests = appendBounded(
+                    base.map().lostDigests().stream()
+                            .filter(lost -> !added.contains(lost.digest()))
+                            .toList(),
+                    added.stream().map(digest -> new LostDigest(digest, epoch)).toList(),
+                    MAX_LOST_DIGESTS);
         }
     }
 
@@ -135,7 +168,11 @@ final class Draft {
     }
 
     boolean hasMapChanges() {
-        return !nodes.isEmpty() || !assignments.isEmpty() || settings != null || lostDigests != null;
+        return !nodes.isEmpty()
+                || !assignments.isEmpty()
+                || settings != null
+                || lostDigests != null
+                || clusterVersion != 0;
     }
 
     Transition discard() {
@@ -167,12 +204,19 @@ final class Draft {
             Collection<Integer> nodeIds,
             String operator,
             String reason) {
+        Replacement.recordLiveMembers(this, nodes.keySet());
         List<MapDelta.Change> changes = new ArrayList<>(assignments.size());
         assignments.forEach((partition, assignment) ->
                 changes.add(new MapDelta.Change(partition, Settling.settleSets(this, partition, assignment))));
         List<Integer> removedNodeIds = listExpiredRetiredNodeIds();
         MapDelta delta = new MapDelta(
-                getEpoch(), List.copyOf(nodes.values()), removedNodeIds, List.copyOf(changes), settings, lostDigests);
+                getEpoch(),
+                List.copyOf(nodes.values()),
+                removedNodeIds,
+                List.copyOf(changes),
+                settings,
+                lostDigests,
+                clusterVersion);
         List<String> names = nodeIds.stream().map(id -> getNode(id).name()).toList();
         HistoryEntry entry = new HistoryEntry(getEpoch(), timeMillis, type, names, operator, reason);
         List<HistoryEntry> history = appendBounded(base.recentHistory(), List.of(entry), MAX_HISTORY_ENTRIES);

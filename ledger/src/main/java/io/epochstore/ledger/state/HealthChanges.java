@@ -3,12 +3,10 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 
 /** Applies the failure detector's decisions. They record facts, so P8 does not apply to them, and they delete nothing. */
@@ -21,7 +19,7 @@ final class HealthChanges {
         command.incarnations().forEach((nodeId, incarnation) -> {
             NodeInfo node = draft.findNode(nodeId);
             if (node != null && node.incarnation() == incarnation && canChange(node, command.health())) {
-                draft.putNode(node.withHealth(command.health()));
+                draft.setHealth(nodeId, command.health());
                 changedIds.add(nodeId);
                 if (node.isLive()) {
                     stoppedIds.add(nodeId);
@@ -32,8 +30,8 @@ final class HealthChanges {
             return draft.discard();
         }
         Replacement.supersedeSetsOf(draft, stoppedIds);
-        if (command.health() == NodeHealth.UP) {
-            endDeclaredSets(draft, changedIds);
+        if (command.health() == NodeHealth.UP && draft.isVersion1()) {
+            Version1Rules.endDeclaredSets(draft, changedIds);
         }
         String type = command.health().name().toLowerCase(Locale.ROOT);
         return draft.commitDecision(command.timeMillis(), type, changedIds, command.reason());
@@ -48,14 +46,24 @@ final class HealthChanges {
                 };
     }
 
-    /** A set that a member returns to can save blobs again, and an earlier declaration must not cover their loss. */
-    private static void endDeclaredSets(Draft draft, Set<Integer> returnedIds) {
-        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
-            ReplicaSet current = draft.getAssignment(partition).current();
-            if (current.isLossDeclared() && current.listNodeIds().stream().anyMatch(returnedIds::contains)) {
-                Replacement.supersedeSet(draft, partition, current.listNodeIds());
+    /** A node that has space again lacks the blobs that it refused, so its sets end, and it must sync to settle them. */
+    static Transition changeFullness(Draft draft, Command.ChangeFullness command) {
+        NavigableSet<Integer> changedIds = new TreeSet<>();
+        command.incarnations().forEach((nodeId, incarnation) -> {
+            NodeInfo node = draft.findNode(nodeId);
+            if (node != null && node.incarnation() == incarnation && node.isFull() != command.isFull()) {
+                draft.putNode(node.withFull(command.isFull()));
+                changedIds.add(nodeId);
             }
+        });
+        if (changedIds.isEmpty()) {
+            return draft.discard();
         }
+        if (command.isFull()) {
+            return draft.commitDecision(command.timeMillis(), "full", changedIds, "no free space");
+        }
+        Replacement.supersedeSetsOf(draft, changedIds);
+        return draft.commitDecision(command.timeMillis(), "not_full", changedIds, "free space again");
     }
 
     static Transition expireMaintenance(Draft draft, Command.ExpireMaintenance command) {

@@ -50,7 +50,7 @@ public record LedgerState(
 
     static LedgerState createEmpty(UUID clusterId, int partitionBits) {
         return new LedgerState(
-                new ClusterMap(clusterId, 0, partitionBits, Settings.DEFAULTS, List.of(), List.of(), List.of()),
+                new ClusterMap(clusterId, 0, partitionBits, Settings.DEFAULTS, List.of(), List.of(), List.of(), 1),
                 Collections.emptyNavigableMap(),
                 List.of(),
                 Collections.emptyNavigableMap(),

@@ -1,7 +1,6 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -11,7 +10,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
-/** An operator's acceptance that nodes or blobs are gone. It lifts the limit of one lost member in P5(b). */
+/**
+ * An operator's acceptance that nodes or blobs are gone (P5). A declaration of nodes has two steps: its acceptance fences
+ * them, and once a majority of the ledger's members has applied that, so that they can save no further blob, it takes effect.
+ */
 final class LossDeclaration {
     private LossDeclaration() {}
 
@@ -32,7 +34,7 @@ final class LossDeclaration {
         }
         List<Digest> presentDigests = digests.stream()
                 .filter(digest -> !evidence.unavailableDigests().contains(digest))
-                .filter(digest -> !state.map().lostDigests().contains(digest))
+                .filter(digest -> !isDeclared(state.map(), digest))
                 .toList();
         if (!presentDigests.isEmpty()) {
             String message = "no node reports these %d digests as unavailable".formatted(presentDigests.size());
@@ -47,37 +49,58 @@ final class LossDeclaration {
                 .anyMatch(set -> set.contains(node.id()) && node.isLostTo(set));
     }
 
-    /** Marks the sets whose lost members are all among {@code nodeIds}, and returns the partitions that may lose blobs. */
-    static int declareLoss(Draft draft, Set<Integer> nodeIds, List<Digest> digests) {
+    static boolean isDeclared(ClusterMap map, Digest digest) {
+        return map.lostDigests().stream().anyMatch(lost -> lost.digest().equals(digest));
+    }
+
+    /** Takes the first step, and returns the number of partitions that may lose blobs. */
+    static int acceptDeclaration(Draft draft, Set<Integer> nodeIds, List<Digest> digests, AdmissionEvidence evidence) {
         for (int nodeId : nodeIds) {
             if (draft.getNode(nodeId).health() == NodeHealth.DOWN) {
-                draft.putNode(draft.getNode(nodeId).withHealth(NodeHealth.FAILED));
+                draft.setHealth(nodeId, NodeHealth.FAILED);
             }
         }
-        draft.addLostDigests(digests);
+        if (draft.isVersion1()) {
+            return Version1Rules.declareLoss(draft, nodeIds, digests);
+        }
+        // A repeated request must not extend to the copies of a blob that has been uploaded again.
+        draft.addLostDigests(
+                digests.stream().filter(evidence.unavailableDigests()::contains).toList(), draft.getEpoch());
+        ClusterMap map = draft.getBase().map();
         BitSet affectedPartitions = new BitSet();
-        digests.forEach(digest -> affectedPartitions.set(draft.getBase().map().getPartition(digest)));
-        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
-            Assignment assignment = draft.getAssignment(partition);
-            ReplicaSet current = markSet(draft, assignment.current(), nodeIds);
-            List<ReplicaSet> previous = assignment.previous().stream()
-                    .map(set -> markSet(draft, set, nodeIds))
-                    .toList();
-            if (!current.equals(assignment.current()) || !previous.equals(assignment.previous())) {
-                draft.putAssignment(partition, Assignments.withSets(assignment, current, previous));
-                affectedPartitions.set(partition);
-            }
-            ReplacementGate.openIfGone(draft, partition, nodeIds);
-        }
+        digests.forEach(digest -> affectedPartitions.set(map.getPartition(digest)));
+        SafetyCheck.listUncoveredPartitions(
+                        draft.getBase(), nodeIds, id -> map.getNode(id).health() == NodeHealth.UP)
+                .forEach(affectedPartitions::set);
         return affectedPartitions.cardinality();
     }
 
-    private static ReplicaSet markSet(Draft draft, ReplicaSet set, Set<Integer> nodeIds) {
-        List<Integer> lostIds = set.listNodeIds().stream()
-                .filter(id -> draft.getNode(id).isLostTo(set))
+    /** Takes the second step, except for a node that has returned, or has had another loss, since the first. */
+    static Transition confirmDeclaration(Draft draft, Command.ConfirmLoss command) {
+        Operation operation = draft.getBase().operations().get(command.operationId());
+        if (operation == null || !operation.isAwaitingFence()) {
+            return draft.discard();
+        }
+        draft.putOperation(operation.withFenceConfirmed());
+        List<Integer> nodeIds = operation.nodeIds().stream()
+                .filter(id -> draft.findNode(id) instanceof NodeInfo node && node.lossEpoch() <= operation.epoch())
                 .toList();
-        return lostIds.size() > 1 && nodeIds.containsAll(lostIds)
-                ? ReplicaSet.create(set.listNodeIds(), set.startEpoch(), set.endEpoch(), true)
-                : set;
+        for (int nodeId : nodeIds) {
+            NodeInfo node = draft.getNode(nodeId);
+            if (node.health() == NodeHealth.FAILED && !node.isLossDeclared()) {
+                draft.putNode(node.withLoss(node.lossEpoch(), true));
+            }
+            draft.changeAssignments(
+                    List.of(nodeId),
+                    (_, assignment) -> Assignments.changeSets(
+                            assignment,
+                            set -> set.withMark(nodeId, ReplicaSet.Mark.LOSS_DECLARED, node.hasLostDataOf(set))));
+        }
+        if (!draft.hasMapChanges()) {
+            return draft.commitWithoutEpoch(Outcome.APPLIED);
+        }
+        OperationRequest request = operation.request();
+        return draft.commitEpoch(
+                Outcome.APPLIED, command.timeMillis(), "loss_confirmed", nodeIds, request.operator(), request.reason());
     }
 }

@@ -41,6 +41,10 @@ public final class NodeFilter {
                 || (!assignment.isSettled() && assignment.previous().stream().anyMatch(this::intersectsSet));
     }
 
+    public boolean isFormerHolderOf(Assignment assignment) {
+        return assignment.formerHolderIds().stream().anyMatch(nodeIds::get);
+    }
+
     /** Whether one of the nodes is named by a set of the partition, or is one of its homes. */
     public boolean isAssignedTo(LedgerState state, int partition) {
         List<Integer> homeIds = state.partitionRecords().get(partition).homeIds();

@@ -1,6 +1,9 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.Since;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the ledger stores about a node besides its entry in the cluster map.
@@ -9,19 +12,25 @@ import java.util.UUID;
  * @param movedBytes the counter that is already part of the cluster's total
  * @param isMaintenanceExpired whether its maintenance has lasted so long that its data is copied again
  * @param isFillCancelled whether an operator cancelled the {@code add} or {@code resume} that was moving data to it
+ * @param version of its latest process, or null if that ran version 1
  */
-public record NodeRecord(UUID startId, MovedBytes movedBytes, boolean isMaintenanceExpired, boolean isFillCancelled) {
-    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false);
+public record NodeRecord(
+        UUID startId,
+        MovedBytes movedBytes,
+        boolean isMaintenanceExpired,
+        boolean isFillCancelled,
+        @Since(2) @Nullable ProcessVersion version) {
+    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null);
 
-    NodeRecord withStartId(UUID newStartId) {
-        return new NodeRecord(newStartId, movedBytes, isMaintenanceExpired, isFillCancelled);
+    NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion) {
+        return new NodeRecord(newStartId, movedBytes, isMaintenanceExpired, isFillCancelled, newVersion);
     }
 
     NodeRecord withMovedBytes(MovedBytes newMovedBytes) {
-        return new NodeRecord(startId, newMovedBytes, isMaintenanceExpired, isFillCancelled);
+        return new NodeRecord(startId, newMovedBytes, isMaintenanceExpired, isFillCancelled, version);
     }
 
     NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
-        return new NodeRecord(startId, movedBytes, newIsMaintenanceExpired, newIsFillCancelled);
+        return new NodeRecord(startId, movedBytes, newIsMaintenanceExpired, newIsFillCancelled, version);
     }
 }

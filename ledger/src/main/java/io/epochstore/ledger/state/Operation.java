@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.map.OperationType;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param endTimeMillis 0 while the operation is active
  * @param blockers why it was refused or superseded
  * @param affectedPartitionCount the partitions that named its nodes; for a declared loss, those that may lose blobs
+ * @param isAwaitingFence whether it is a declared loss that has not taken effect yet; see {@link LossDeclaration}
  */
 public record Operation(
         long id,
@@ -21,7 +23,8 @@ public record Operation(
         long startTimeMillis,
         long endTimeMillis,
         List<Blocker> blockers,
-        int affectedPartitionCount) {
+        int affectedPartitionCount,
+        @Since(2) boolean isAwaitingFence) {
 
     public OperationType getType() {
         return request.type();
@@ -34,7 +37,16 @@ public record Operation(
     /** Returns this operation as a dry run shows it. */
     public Operation withoutId() {
         return new Operation(
-                0, request, nodeIds, state, epoch, startTimeMillis, endTimeMillis, blockers, affectedPartitionCount);
+                0,
+                request,
+                nodeIds,
+                state,
+                epoch,
+                startTimeMillis,
+                endTimeMillis,
+                blockers,
+                affectedPartitionCount,
+                isAwaitingFence);
     }
 
     Operation withNodeIds(List<Integer> newNodeIds) {
@@ -47,11 +59,35 @@ public record Operation(
                 startTimeMillis,
                 endTimeMillis,
                 blockers,
-                affectedPartitionCount);
+                affectedPartitionCount,
+                isAwaitingFence);
     }
 
     Operation withEnd(OperationState endState, long timeMillis, List<Blocker> causes) {
         return new Operation(
-                id, request, nodeIds, endState, epoch, startTimeMillis, timeMillis, causes, affectedPartitionCount);
+                id,
+                request,
+                nodeIds,
+                endState,
+                epoch,
+                startTimeMillis,
+                timeMillis,
+                causes,
+                affectedPartitionCount,
+                false);
+    }
+
+    Operation withFenceConfirmed() {
+        return new Operation(
+                id,
+                request,
+                nodeIds,
+                state,
+                epoch,
+                startTimeMillis,
+                endTimeMillis,
+                blockers,
+                affectedPartitionCount,
+                false);
     }
 }

@@ -22,10 +22,12 @@ final class OperationEnd {
         NavigableSet<Integer> nodeIds = new TreeSet<>(operation.nodeIds());
         nodeIds.removeIf(id -> draft.findNode(id) == null);
         boolean isComplete = switch (operation.getType()) {
-            case ADD, RESUME, DECLARE_LOSS -> true;
-            case MAINTENANCE -> SafetyCheck.listSafeToStop(state, _ -> true).containsAll(nodeIds);
-            case DRAIN, RETIRE ->
-                SafetyCheck.listAffectedPartitions(state, nodeIds).isEmpty();
+            case ADD, RESUME -> true;
+            case DECLARE_LOSS -> !operation.isAwaitingFence();
+            case MAINTENANCE ->
+                SafetyCheck.listSafeToStop(state, HolderFilter.ALL).containsAll(nodeIds);
+            case RETIRE -> SafetyCheck.canRetire(state, nodeIds);
+            case DRAIN -> SafetyCheck.listAffectedPartitions(state, nodeIds).isEmpty();
         };
         if (!isComplete) {
             return draft.discard();
@@ -36,7 +38,7 @@ final class OperationEnd {
             return draft.commitWithoutEpoch(Outcome.APPLIED);
         }
         if (operation.getType() == OperationType.RETIRE) {
-            forgetOrigins(draft, nodeIds);
+            forgetHolders(draft, nodeIds);
         }
         OperationRequest request = operation.request();
         String type = request.type().getKey() + "_done";
@@ -50,12 +52,13 @@ final class OperationEnd {
         } else if (type == OperationType.DRAIN && node.state() == NodeState.DRAINING) {
             draft.putNode(node.withState(NodeState.DRAINED, 0));
         } else if (type == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
-            draft.putNode(node.withState(NodeState.RETIRED, 0));
+            draft.putNode(node.withState(NodeState.RETIRED, 0).withRetiring(false));
             draft.addRetiredStoreId(node.storeId());
         }
     }
 
-    private static void forgetOrigins(Draft draft, Set<Integer> nodeIds) {
+    private static void forgetHolders(Draft draft, Set<Integer> nodeIds) {
+        draft.changeAssignments(nodeIds, (_, assignment) -> Assignments.withoutFormerHolders(assignment, nodeIds));
         for (int partition : draft.getBase().partitionIndex().streamIrregular().toArray()) {
             PartitionRecord record = draft.getPartitionRecord(partition);
             if (record.originIds().stream().anyMatch(nodeIds::contains)) {
@@ -91,6 +94,10 @@ final class OperationEnd {
         for (int nodeId : nodeIds) {
             if (!state.isClaimed(nodeId, other -> other.id() != operation.id() && outlastsCancel(other, operation))) {
                 revertNode(draft, operation.getType(), draft.getNode(nodeId));
+            }
+            if (!state.isClaimed(
+                    nodeId, other -> other.id() != operation.id() && other.getType() == OperationType.RETIRE)) {
+                draft.setRetiring(nodeId, false);
             }
         }
         Operation cancelled = operation.withEnd(OperationState.CANCELLED, command.timeMillis(), List.of());

@@ -132,7 +132,9 @@ final class OperationStart {
         return switch (request.type()) {
             case ADD, RESUME -> List.of();
             case DRAIN, MAINTENANCE, RETIRE ->
-                SafetyCheck.findBlockers(state, request.type(), nodeIds, command.evidence());
+                draft.isVersion1()
+                        ? Version1Rules.findRemovalBlockers(state, request.type(), nodeIds, command.evidence())
+                        : new RemovalAdmission(state, request.type(), nodeIds, command.evidence()).findBlockers();
             case DECLARE_LOSS -> LossDeclaration.findBlockers(state, nodeIds, request.digests(), command.evidence());
         };
     }
@@ -141,7 +143,7 @@ final class OperationStart {
         int affectedCount;
         boolean needsEpoch = false;
         if (request.type() == OperationType.DECLARE_LOSS) {
-            affectedCount = LossDeclaration.declareLoss(draft, nodeIds, request.digests());
+            affectedCount = LossDeclaration.acceptDeclaration(draft, nodeIds, request.digests(), command.evidence());
         } else {
             affectedCount = countAffectedPartitions();
             needsEpoch = changeNodeStates();
@@ -172,6 +174,9 @@ final class OperationStart {
                     enteringIds.add(nodeId);
                 }
             }
+            if (request.type() == OperationType.RETIRE || request.type() == OperationType.RESUME) {
+                draft.setRetiring(nodeId, request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED);
+            }
             NodeRecord record = draft.getNodeRecord(nodeId);
             if (request.type() != OperationType.MAINTENANCE) {
                 draft.putNodeRecord(nodeId, record.withFlags(false, false));
@@ -180,7 +185,7 @@ final class OperationStart {
             if (request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
                 isNewDecision |= !state.isClaimed(nodeId, other -> other.getType() == OperationType.RETIRE);
                 if (node.health() == NodeHealth.DOWN) {
-                    draft.putNode(draft.getNode(nodeId).withHealth(NodeHealth.FAILED));
+                    draft.setHealth(nodeId, NodeHealth.FAILED);
                 }
             }
         }
@@ -231,6 +236,7 @@ final class OperationStart {
                 command.timeMillis(),
                 0,
                 List.of(),
-                affectedPartitionCount);
+                affectedPartitionCount,
+                request.type() == OperationType.DECLARE_LOSS && !nodeIds.isEmpty() && !draft.isVersion1());
     }
 }

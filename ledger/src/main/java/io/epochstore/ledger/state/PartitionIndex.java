@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * updated with the partitions that each command changes.
  *
  * <p>Nearly all partitions are <em>regular</em>: they are settled, their three members are their homes and their only full
- * holders, and they have no origin. The member IDs, which the index keeps in one array, say all there is about those.
+ * holders, and they have no origin or former holder. The member IDs, which the index keeps in one array, say all there is about those.
  */
 public final class PartitionIndex {
     private static final PartitionIndex EMPTY = new PartitionIndex(new int[0], new BitSet());
@@ -64,6 +64,7 @@ public final class PartitionIndex {
         }
         return assignment.isSettled()
                 && assignment.deferredNodeIds().isEmpty()
+                && assignment.formerHolderIds().isEmpty()
                 && assignment.syncedEpochs().size() == ReplicaSet.SIZE;
     }
 

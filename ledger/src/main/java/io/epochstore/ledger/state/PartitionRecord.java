@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param homeIds the nodes that store the partition for the long term. A member that is not its slot's home is a
  *     substitute.
  * @param originIds for each slot, the drained or failed node that gets it back if it returns, or {@link #NO_NODE}
- * @param gate the set that the last replacement superseded, until a member is known to have adopted its end (P4). It is marked as
- *     a declared loss once all three members are gone.
+ * @param gate the set that the last replacement superseded, until a member is known to have adopted its end (P4).
  */
 public record PartitionRecord(
         List<Integer> homeIds,

@@ -5,7 +5,7 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Response;
@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ public final class Registration {
     private final Map<String, NodeInfo> nodesByName = new HashMap<>();
     private final Map<UUID, NodeInfo> nodesByStoreId = new HashMap<>();
     private final NavigableSet<Integer> registeredIds = new TreeSet<>();
+    private final Map<Integer, Set<Integer>> lostPartitionsByNodeId = new HashMap<>();
     private final List<String> reformattedNames = new ArrayList<>();
 
     private Registration(Draft draft) {
@@ -68,7 +70,8 @@ public final class Registration {
         }
         NodeInfo old = nodesByName.get(name);
         if (old != null && draft.getNodeRecord(old.id()).startId().equals(request.startId())) {
-            return new Response.Registered(request.startId(), old.id(), old.incarnation());
+            // The superseded incarnation is not stored. No lock record names this one, so the process waits (P1).
+            return new Response.Registered(request.startId(), old.id(), old.incarnation(), old.incarnation());
         }
         if (old != null && registeredIds.contains(old.id())) {
             return new Response.Failure(ErrorCode.UNAVAILABLE, "another process is registering as " + old.name());
@@ -78,10 +81,13 @@ public final class Registration {
             reformattedNames.add(node.name());
         }
         draft.putNode(node);
-        draft.putNodeRecord(node.id(), draft.getNodeRecord(node.id()).withStartId(request.startId()));
+        draft.putNodeRecord(
+                node.id(), draft.getNodeRecord(node.id()).withProcess(request.startId(), request.version()));
         indexNode(node);
         registeredIds.add(node.id());
-        return new Response.Registered(request.startId(), node.id(), node.incarnation());
+        lostPartitionsByNodeId.put(node.id(), Set.copyOf(request.lostPartitions()));
+        return new Response.Registered(
+                request.startId(), node.id(), node.incarnation(), old == null ? 0 : old.incarnation());
     }
 
     /** The health is kept: the failure detector brings a node back once it sends heartbeats, and damps flapping. */
@@ -93,9 +99,10 @@ public final class Registration {
             return new NodeInfo(
                     draft.getNextNodeId(), profile, storeId, epoch, epoch, NodeState.PENDING, NodeHealth.UP, 0);
         }
-        long storeIncarnation = old.storeId().equals(storeId) ? old.storeIncarnation() : epoch;
-        return new NodeInfo(
-                old.id(), profile, storeId, epoch, storeIncarnation, old.state(), old.health(), old.stopRequestEpoch());
+        boolean isReformatted = !old.storeId().equals(storeId);
+        NodeInfo node = old.withIncarnation(profile, storeId, epoch, isReformatted ? epoch : old.storeIncarnation());
+        boolean hasLostData = isReformatted || !request.lostPartitions().isEmpty();
+        return hasLostData && !draft.isVersion1() ? node.withLoss(epoch, old.isLossDeclared()) : node;
     }
 
     /** Returns why the request is refused whatever else is in its batch, or null. The leader checks this first. */
@@ -113,8 +120,10 @@ public final class Registration {
                     .formatted(MAX_LABEL_LENGTH, profile.capacityBytes()));
         }
         if (state.retiredStoreIds().contains(request.storeId())) {
-            return createRefusal("the data directory of %s belongs to a retired node; erase it to join as a new node"
-                    .formatted(name));
+            return new Response.Failure(
+                    ErrorCode.RETIRED,
+                    "the data directory of %s belongs to a retired node; erase it to join as a new node"
+                            .formatted(name));
         }
         if (request.storedEpoch() > state.getEpoch()) {
             // Not fatal: the node keeps serving its blobs, and retries until an operator has recovered the ledger.
@@ -137,19 +146,49 @@ public final class Registration {
         return new Response.Failure(ErrorCode.REGISTRATION_REFUSED, message);
     }
 
-    /** Clears the nodes' synced epochs, and supersedes the current sets that contain them. */
+    /** Supersedes the current sets that contain the nodes, and withdraws what their earlier incarnations have claimed. */
     private void invalidateAssignments() {
-        NodeFilter filter = new NodeFilter(registeredIds);
-        for (int partition : draft.getBase().partitionIndex().listCandidates(filter)) {
-            Assignment assignment = draft.getBase().map().getAssignment(partition);
-            if (filter.isNamedBy(assignment)) {
-                List<SyncedEpoch> remaining = assignment.syncedEpochs().stream()
-                        .filter(entry -> !registeredIds.contains(entry.nodeId()))
-                        .toList();
-                draft.putAssignment(partition, Assignments.withSyncedEpochs(assignment, remaining));
-            }
-        }
         Replacement.supersedeSetsOf(draft, registeredIds);
+        List<Integer> reformattedIds =
+                registeredIds.stream().filter(this::isReformatted).toList();
+        draft.changeAssignments(registeredIds, (partition, assignment) -> {
+            Assignment changed = Assignments.withoutFormerHolders(assignment, reformattedIds);
+            for (int nodeId : assignment.listNamedNodeIds()) {
+                if (registeredIds.contains(nodeId)) {
+                    changed = withdrawClaims(changed, partition, nodeId);
+                    // The new incarnation may let previous sets merge, even if nothing else changes.
+                    draft.putAssignment(partition, changed);
+                }
+            }
+            return changed;
+        });
+    }
+
+    private Assignment withdrawClaims(Assignment assignment, int partition, int nodeId) {
+        boolean lacksRecords =
+                lostPartitionsByNodeId.getOrDefault(nodeId, Set.of()).contains(partition);
+        boolean hasLostData = lacksRecords || isReformatted(nodeId);
+        long retainedEpoch = hasLostData || draft.isVersion1()
+                ? 0
+                : Math.max(assignment.getRetainedEpoch(nodeId), assignment.getSyncedEpoch(nodeId));
+        Assignment changed = Assignments.withSyncedEpochs(
+                assignment,
+                Assignments.replaceEpoch(assignment.syncedEpochs(), nodeId, 0),
+                Assignments.replaceEpoch(assignment.retainedEpochs(), nodeId, retainedEpoch));
+        return hasLostData ? Assignments.changeSets(changed, set -> markLoss(set, nodeId, lacksRecords)) : changed;
+    }
+
+    /** An earlier declaration does not extend to this loss. */
+    private ReplicaSet markLoss(ReplicaSet set, int nodeId, boolean lacksRecords) {
+        if (set.isCurrent() || draft.getBase().map().getNode(nodeId).isReformattedSince(set)) {
+            return set;
+        }
+        return set.withMark(nodeId, ReplicaSet.Mark.MISSING_RECORDS, lacksRecords)
+                .withMark(nodeId, ReplicaSet.Mark.LOSS_DECLARED, false);
+    }
+
+    private boolean isReformatted(int nodeId) {
+        return draft.getNode(nodeId).storeIncarnation() == draft.getEpoch();
     }
 
     private void indexNode(NodeInfo node) {

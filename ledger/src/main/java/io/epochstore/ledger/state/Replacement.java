@@ -37,7 +37,7 @@ final class Replacement {
             // No blob exists yet, so each member is a full holder.
             List<SyncedEpoch> entries =
                     nodeIds.stream().map(id -> new SyncedEpoch(id, epoch)).toList();
-            ReplicaSet current = ReplicaSet.create(nodeIds, epoch, 0, false);
+            ReplicaSet current = ReplicaSet.create(nodeIds, epoch, 0);
             draft.putAssignment(partition, new Assignment(current, List.of(), entries, List.of(), epoch));
             draft.putPartitionRecord(partition, new PartitionRecord(nodeIds, PartitionRecord.NO_ORIGINS, null));
         }
@@ -58,17 +58,43 @@ final class Replacement {
     /** Ends the current set, and returns it as it joins the previous sets. */
     static ReplicaSet supersedeSet(Draft draft, int partition, List<Integer> newMemberIds) {
         Assignment assignment = draft.getAssignment(partition);
-        ReplicaSet old = assignment.current();
-        ReplicaSet ended =
-                ReplicaSet.create(old.listNodeIds(), old.startEpoch(), draft.getEpoch(), old.isLossDeclared());
-        // A set that still has two failed members can save nothing, so the declared loss extends to it.
-        boolean isLossDeclared =
-                old.isLossDeclared() && draft.countFailedNodes(newMemberIds) >= ReplicaSet.WRITE_QUORUM;
+        ReplicaSet ended = assignment.current().withEndEpoch(draft.getEpoch());
         List<ReplicaSet> previous = new ArrayList<>(assignment.previous());
         previous.add(ended);
-        ReplicaSet current = ReplicaSet.create(newMemberIds, draft.getEpoch(), 0, isLossDeclared);
+        ReplicaSet current = ReplicaSet.create(newMemberIds, draft.getEpoch(), 0);
+        current = draft.isVersion1()
+                ? Version1Rules.inheritDeclaration(draft, ended, current)
+                : markAbsentMembers(draft, current);
         draft.putAssignment(partition, Assignments.withSets(assignment, current, previous));
         return ended;
+    }
+
+    private static ReplicaSet markAbsentMembers(Draft draft, ReplicaSet set) {
+        ReplicaSet marked = set;
+        for (int nodeId : set.listNodeIds()) {
+            marked = marked.withMark(
+                    nodeId, ReplicaSet.Mark.NEVER_LIVE, !draft.getNode(nodeId).isLive());
+        }
+        return marked;
+    }
+
+    /** Records in their current sets that those of {@code changedIds} that have become live can acknowledge writes (P5). */
+    static void recordLiveMembers(Draft draft, Set<Integer> changedIds) {
+        ClusterMap oldMap = draft.getBase().map();
+        List<Integer> liveIds = changedIds.stream()
+                .filter(id ->
+                        draft.getNode(id).isLive() && oldMap.findNode(id) instanceof NodeInfo old && !old.isLive())
+                .toList();
+        if (liveIds.isEmpty()) {
+            return;
+        }
+        draft.changeAssignments(liveIds, (_, assignment) -> {
+            ReplicaSet current = assignment.current();
+            for (int nodeId : liveIds) {
+                current = current.withMark(nodeId, ReplicaSet.Mark.NEVER_LIVE, false);
+            }
+            return Assignments.withSets(assignment, current, assignment.previous());
+        });
     }
 
     static Transition applyMoves(Draft draft, Command.ApplyMoves command) {
@@ -135,7 +161,7 @@ final class Replacement {
         if (oldMemberId != move.nodeId()) {
             List<Integer> newMemberIds = Assignments.replaceElement(memberIds, move.slot(), move.nodeId());
             ReplicaSet superseded = supersedeSet(draft, partition, newMemberIds);
-            record = record.withGate(ReplacementGate.createGate(draft, superseded));
+            record = record.withGate(draft.isVersion1() ? Version1Rules.createGate(draft, superseded) : superseded);
         }
         draft.putPartitionRecord(partition, record);
 

@@ -2,14 +2,14 @@ package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
-/** P4: every way in which a partition's {@link PartitionRecord#gate} closes and opens. */
+/** P4: every way in which a partition's {@link PartitionRecord#gate} opens. */
 public final class ReplacementGate {
     private ReplacementGate() {}
 
@@ -20,13 +20,8 @@ public final class ReplacementGate {
     public static boolean isOpen(ClusterMap map, PartitionRecord record, Map<Integer, Long> adoptedEpochs) {
         ReplicaSet gate = record.gate();
         return gate == null
-                || (gate.isLossDeclared() && gate.listNodeIds().stream().noneMatch(id -> hasReturned(map, id)))
+                || Version1Rules.isOpenByDeclaration(map, gate)
                 || gate.listNodeIds().stream().anyMatch(id -> adoptedEpochs.getOrDefault(id, 0L) >= gate.endEpoch());
-    }
-
-    /** Returns the gate after a replacement. Nodes that are declared gone can neither open one nor mislead a reader. */
-    static ReplicaSet createGate(Draft draft, ReplicaSet superseded) {
-        return markGate(superseded, superseded.isLossDeclared() && haveAllFailed(draft, superseded));
     }
 
     /** A synced epoch is evidence of adoption that is in the log, so it outlasts the node and the leader. */
@@ -39,33 +34,34 @@ public final class ReplacementGate {
         }
     }
 
-    /**
-     * No member of a gate whose nodes are all gone can open it, and none can mislead a reader. The others may have
-     * failed earlier: a reader needs all three, so one that is really gone suffices. A member that is up has lost only
-     * its data: it still answers readers, and opens the gate itself.
-     */
-    static void openIfGone(Draft draft, int partition, Set<Integer> nodeIds) {
-        PartitionRecord record = draft.getPartitionRecord(partition);
-        ReplicaSet gate = record.gate();
-        if (gate != null
-                && !gate.isLossDeclared()
-                && gate.listNodeIds().stream().anyMatch(nodeIds::contains)
-                && haveAllFailed(draft, gate)) {
-            draft.putPartitionRecord(partition, record.withGate(markGate(gate, true)));
+    /** Returns the partitions whose gate no member is expected to open: all are gone, and one is declared lost. */
+    public static List<Integer> listDeclaredGates(LedgerState state) {
+        if (state.map().nodes().stream().noneMatch(NodeInfo::isLossDeclared)) {
+            return List.of();
         }
+        return IntStream.range(0, state.partitionRecords().size())
+                .filter(partition -> state.partitionRecords().get(partition).gate() instanceof ReplicaSet gate
+                        && isDeclared(state.map(), gate))
+                .boxed()
+                .toList();
     }
 
-    private static ReplicaSet markGate(ReplicaSet gate, boolean isLossDeclared) {
-        return ReplicaSet.create(gate.listNodeIds(), gate.startEpoch(), gate.endEpoch(), isLossDeclared);
+    private static boolean isDeclared(ClusterMap map, ReplicaSet gate) {
+        List<NodeInfo> members = gate.listNodeIds().stream()
+                .map(map::findNode)
+                .filter(Objects::nonNull)
+                .toList();
+        return members.stream().allMatch(NodeInfo::isGone) && members.stream().anyMatch(NodeInfo::isLossDeclared);
     }
 
-    /** A member that returns refutes the declaration, and can open the gate itself. */
-    private static boolean hasReturned(ClusterMap map, int nodeId) {
-        NodeInfo node = map.findNode(nodeId);
-        return node != null && node.state() != NodeState.RETIRED && node.health() != NodeHealth.FAILED;
-    }
-
-    private static boolean haveAllFailed(Draft draft, ReplicaSet set) {
-        return draft.countFailedNodes(set.listNodeIds()) == ReplicaSet.SIZE;
+    /** The members may be running, but without an epoch lease they cannot mislead a reader. */
+    static Transition openDeclaredGates(Draft draft, Command.OpenGates command) {
+        for (int partition : listDeclaredGates(draft.getBase())) {
+            PartitionRecord record = draft.getPartitionRecord(partition);
+            if (Objects.requireNonNull(record.gate()).endEpoch() <= command.minLeaseEpoch()) {
+                draft.putPartitionRecord(partition, record.withGate(null));
+            }
+        }
+        return draft.commitWithoutEpoch(Outcome.APPLIED);
     }
 }

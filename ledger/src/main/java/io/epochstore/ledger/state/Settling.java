@@ -9,6 +9,7 @@ import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.LedgerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** P7, the ledger's side: accepts sync reports, and drops the previous sets that readers no longer need. */
 final class Settling {
@@ -26,6 +27,12 @@ final class Settling {
                     reportCount++;
                 }
             }
+            for (LedgerRequest.HolderReport report : node.holderReports()) {
+                if (ReportFilter.isAcceptable(map, node.nodeId(), node.incarnation(), report)) {
+                    recordHolder(draft, node.nodeId(), report);
+                    reportCount++;
+                }
+            }
             nodeCount += reportCount > oldReportCount ? 1 : 0;
         }
         if (reportCount == 0) {
@@ -37,11 +44,21 @@ final class Settling {
 
     private static void raiseSyncedEpoch(Draft draft, int nodeId, LedgerRequest.SyncReport report) {
         Assignment assignment = draft.getAssignment(report.partition());
-        List<SyncedEpoch> entries = new ArrayList<>(assignment.syncedEpochs());
-        entries.removeIf(entry -> entry.nodeId() == nodeId);
         long claimedEpoch = report.hasCover() ? report.epoch() : ReportRule.UNCOVERED_SYNCED_EPOCH;
-        entries.add(new SyncedEpoch(nodeId, Math.max(claimedEpoch, assignment.getSyncedEpoch(nodeId))));
-        draft.putAssignment(report.partition(), Assignments.withSyncedEpochs(assignment, entries));
+        List<SyncedEpoch> entries = Assignments.replaceEpoch(
+                assignment.syncedEpochs(), nodeId, Math.max(claimedEpoch, assignment.getSyncedEpoch(nodeId)));
+        draft.putAssignment(
+                report.partition(), Assignments.withSyncedEpochs(assignment, entries, assignment.retainedEpochs()));
+    }
+
+    private static void recordHolder(Draft draft, int nodeId, LedgerRequest.HolderReport report) {
+        Assignment assignment = draft.getAssignment(report.partition());
+        draft.putAssignment(
+                report.partition(),
+                report.isHeld()
+                        ? Assignments.withFormerHolders(
+                                assignment, Stream.concat(assignment.formerHolderIds().stream(), Stream.of(nodeId)))
+                        : Assignments.withoutFormerHolders(assignment, List.of(nodeId)));
     }
 
     /** Returns {@code assignment} without its settled and its redundant previous sets. */
@@ -64,12 +81,23 @@ final class Settling {
                 remaining.add(set);
             }
         }
-        Assignment settled = new Assignment(
-                assignment.current(), List.copyOf(remaining), List.of(), assignment.deferredNodeIds(), settledEpoch);
-        List<SyncedEpoch> namedEntries = assignment.syncedEpochs().stream()
-                .filter(entry -> settled.namesNode(entry.nodeId()))
+        Assignment settled = Assignments.withSettledEpoch(
+                Assignments.withSets(assignment, assignment.current(), remaining), settledEpoch);
+        if (!draft.isVersion1()) {
+            settled = Assignments.withFormerHolders(
+                    settled,
+                    Stream.concat(assignment.formerHolderIds().stream(), assignment.listNamedNodeIds().stream()));
+        }
+        // No later set ends as early as a retained epoch.
+        List<SyncedEpoch> retainedEpochs =
+                settled.isSettled() ? List.of() : selectNamed(settled.retainedEpochs(), settled);
+        return Assignments.withSyncedEpochs(settled, selectNamed(settled.syncedEpochs(), settled), retainedEpochs);
+    }
+
+    private static List<SyncedEpoch> selectNamed(List<SyncedEpoch> entries, Assignment assignment) {
+        return entries.stream()
+                .filter(entry -> assignment.namesNode(entry.nodeId()))
                 .toList();
-        return Assignments.withSyncedEpochs(settled, namedEntries);
     }
 
     /** Whether every cover of {@code later} is, and always will be, a cover of {@code older}. */
@@ -78,10 +106,12 @@ final class Settling {
             NodeInfo node = draft.getNode(nodeId);
             if (!later.contains(nodeId)
                     || node.hasRestartedSince(older) != node.hasRestartedSince(later)
-                    || node.isReformattedSince(older) != node.isReformattedSince(later)) {
+                    || node.isReformattedSince(older) != node.isReformattedSince(later)
+                    || Stream.of(ReplicaSet.Mark.values())
+                            .anyMatch(mark -> older.hasMark(nodeId, mark) != later.hasMark(nodeId, mark))) {
                 return false;
             }
         }
-        return older.isLossDeclared() == later.isLossDeclared();
+        return Version1Rules.isDeclared(older) == Version1Rules.isDeclared(later);
     }
 }

@@ -28,12 +28,17 @@ public final class StateMachine {
             case Command.CancelOperation cancel -> OperationEnd.cancelOperation(draft, cancel);
             case Command.ChangeSettings change -> changeSettings(draft, change);
             case Command.RecordMovedBytes counters -> recordMovedBytes(draft, counters);
+            case Command.CommitVersion commit -> VersionCommit.commitVersion(draft, commit);
+            case Command.ChangeFullness change -> HealthChanges.changeFullness(draft, change);
+            case Command.ConfirmLoss confirm -> LossDeclaration.confirmDeclaration(draft, confirm);
+            case Command.OpenGates open -> ReplacementGate.openDeclaredGates(draft, open);
         };
     }
 
     private static Transition initialize(Command.Initialize command) {
         Draft draft = new Draft(LedgerState.createEmpty(command.clusterId(), command.partitionBits()));
         draft.setSettings(command.settings());
+        draft.setClusterVersion(command.clusterVersion());
         return draft.commitDecision(
                 command.timeMillis(), "initialize", List.of(), (1 << command.partitionBits()) + " partitions");
     }

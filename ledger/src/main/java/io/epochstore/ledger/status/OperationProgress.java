@@ -57,7 +57,7 @@ public final class OperationProgress {
 
     /** Whether the operation is done, given that the planner has no move for this state. */
     public boolean isComplete() {
-        if (!pendingPartitions.isEmpty()) {
+        if (!pendingPartitions.isEmpty() || operation.isAwaitingFence()) {
             return false;
         }
         if (!isFilling()) {
@@ -108,23 +108,22 @@ public final class OperationProgress {
         return switch (operation.getType()) {
             case ADD, RESUME ->
                 isPendingSlot(partition, 0) || isPendingSlot(partition, 1) || isPendingSlot(partition, 2);
-            case DRAIN, RETIRE -> filter.isAssignedTo(state, partition);
+            case DRAIN -> filter.isAssignedTo(state, partition);
+            case RETIRE ->
+                !nodeIds.stream().allMatch(id -> SafetyCheck.permitsRetire(state, partition, id, this::isCounted));
             case MAINTENANCE ->
-                filter.isNamedBy(assignment)
-                        && assignment.listNamedNodeIds().stream()
-                                .anyMatch(id -> filter.containsNode(id) && !hasStopEvidence(assignment, id));
+                !nodeIds.stream().allMatch(id -> SafetyCheck.permitsStop(map, partition, id, this::isCounted));
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
         };
     }
 
-    private boolean hasStopEvidence(Assignment assignment, int nodeId) {
-        return SafetyCheck.hasStopEvidence(
-                map, assignment, map.getNode(nodeId).stopRequestEpoch(), observation::isResponsive);
+    private boolean isCounted(int nodeId, int partition) {
+        return observation.isResponsive(nodeId);
     }
 
     private boolean awaitsDeclaredLoss(int partition) {
         return map.getAssignment(partition).previous().stream()
-                        .anyMatch(set -> set.isLossDeclared() && filter.intersectsSet(set))
+                        .anyMatch(set -> map.hasDeclaredMember(set) && filter.intersectsSet(set))
                 || operation.request().digests().stream().anyMatch(digest -> map.getPartition(digest) == partition);
     }
 

@@ -120,7 +120,7 @@ public final class StatusReport {
     public List<NodeView> listNodes() {
         int[] memberCounts = state.partitionIndex().countMemberships(state.lastNodeId());
         Map<Integer, List<Integer>> accusers = NodeObservation.collectAccusers(observation.nodes());
-        Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, observation::isResponsive);
+        Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, (id, _) -> observation.isResponsive(id));
         return listNewestNodes().stream()
                 .map(node -> describeNode(
                         node,

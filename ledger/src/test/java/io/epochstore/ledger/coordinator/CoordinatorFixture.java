@@ -197,6 +197,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 new NodeStatistics(
                         0, 1, node.freeBytes, 0, node.movedBytes, 0, 3, 0, 0, 0, 0, 0, 0, node.writeRetryMicros),
                 List.of(new PartitionUsage(random.nextInt(128), 10, 1000)),
+                List.of(),
+                List.of(),
+                List.of(),
                 List.of());
         coordinator.handleRequest(heartbeat, _ -> {});
     }

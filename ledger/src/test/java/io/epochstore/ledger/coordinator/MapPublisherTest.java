@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
@@ -26,7 +27,8 @@ class MapPublisherTest {
         for (int index = 0; index < 200; index++) {
             publisher.handleGetMap(new GetMap(0, 5000), responses::add);
         }
-        List<Digest> mebibyteOfDigests = Collections.nCopies(1 << 15, Digest.compute(new byte[0]));
+        List<LostDigest> mebibyteOfDigests =
+                Collections.nCopies(1 << 15, new LostDigest(Digest.compute(new byte[0]), 1));
         publisher.publishMap(
                 new ClusterMap(new UUID(1, 1), 1, 1, Settings.DEFAULTS, List.of(), List.of(), mebibyteOfDigests), null);
         assertThat(responses).hasSize(32);

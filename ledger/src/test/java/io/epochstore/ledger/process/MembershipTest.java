@@ -70,7 +70,7 @@ class MembershipTest {
                     .map(member -> ledger.getAddress(member).getRpcEndpoint())
                     .toList();
             waitUntil(() -> assertThat(
-                            client.askNodes(members, new LedgerRequest.ProbeMajority(), Duration.ofSeconds(5)))
+                            client.askNodes(members, new LedgerRequest.ProbeMajority(0), Duration.ofSeconds(5)))
                     .allSatisfy(response -> assertThat(response)
                             .isInstanceOfSatisfying(Response.ProbeAck.class, ack -> {
                                 assertThat(ack.membership().listMembers()).containsExactlyInAnyOrderElementsOf(members);

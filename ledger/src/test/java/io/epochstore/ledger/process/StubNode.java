@@ -80,6 +80,9 @@ final class StubNode implements AutoCloseable {
                         List.of(),
                         STATISTICS,
                         List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
                         List.of());
         transport.sendRequest(member, Lane.INTERACTIVE, request, TIMEOUT_NANOS, this::acceptResponse);
         transport.sendRequest(
@@ -104,7 +107,8 @@ final class StubNode implements AutoCloseable {
                         maps.getEpoch(),
                         check.digests().stream()
                                 .map(digest -> heldDigests.contains(digest) ? Holding.ACKNOWLEDGED : Holding.ABSENT)
-                                .toList());
+                                .toList(),
+                        true);
             default -> new Response.Failure(ErrorCode.UNAVAILABLE, "unexpected " + request);
         };
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -246,7 +247,9 @@ class OperationTest {
         AdmissionEvidence evidence = new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), digests);
         fixture.applyCommand(new Command.SubmitOperation(0, request, evidence));
 
-        assertThat(fixture.getMap().lostDigests()).isEqualTo(digests);
+        assertThat(fixture.getMap().lostDigests())
+                .extracting(LostDigest::digest)
+                .isEqualTo(digests);
     }
 
     @Test

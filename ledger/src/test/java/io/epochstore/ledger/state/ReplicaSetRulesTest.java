@@ -146,7 +146,7 @@ class ReplicaSetRulesTest {
     private void applyReport(int nodeId, long incarnation, int partition, long epoch) {
         List<LedgerRequest.SyncReport> reports = List.of(new LedgerRequest.SyncReport(partition, epoch));
         fixture.applyCommand(
-                new Command.ApplyReports(0, List.of(new Command.NodeReports(nodeId, incarnation, reports))));
+                new Command.ApplyReports(0, List.of(new Command.NodeReports(nodeId, incarnation, reports, List.of()))));
     }
 
     @Test

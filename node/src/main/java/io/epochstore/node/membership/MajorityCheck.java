@@ -35,7 +35,7 @@ public final class MajorityCheck {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_WAITERS = 65_536;
-    private static final ProbeMajority PROBE = new ProbeMajority();
+    private static final ProbeMajority PROBE = new ProbeMajority(0);
 
     /** Told whether the majority answered in time. */
     public interface Callback {

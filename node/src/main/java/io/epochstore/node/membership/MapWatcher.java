@@ -49,7 +49,7 @@ public final class MapWatcher {
     }
 
     /** Notes that {@code epoch} exists, and that {@code source}, if known, has it. */
-    void observeEpoch(long epoch, @Nullable Endpoint source) {
+    public void observeEpoch(long epoch, @Nullable Endpoint source) {
         if (epoch <= context.view().getMapEpoch()) {
             return;
         }

@@ -90,7 +90,7 @@ public final class ReadHandler {
                             case PENDING, DAMAGED -> Holding.UNKNOWN;
                         });
             }
-            responder.accept(new Holdings(view.getReportedEpoch(), holdings));
+            responder.accept(new Holdings(view.getReportedEpoch(), holdings, true));
         });
     }
 
@@ -157,7 +157,9 @@ public final class ReadHandler {
             if (state == CopyState.ABSENT) {
                 LocalView view = context.view();
                 responder.accept(
-                        view.isAtLeast(epoch) ? new Absent(view.getReportedEpoch()) : view.createLagFailure(epoch));
+                        view.isAtLeast(epoch)
+                                ? new Absent(view.getReportedEpoch(), true)
+                                : view.createLagFailure(epoch));
             } else if (attemptCount == MAX_ATTEMPTS) {
                 fail(ErrorCode.UNAVAILABLE, "is " + state);
             } else {

@@ -99,7 +99,8 @@ public final class BlobFetcher {
     }
 
     private boolean isDeclaredLost(Digest digest) {
-        return context.view().getMap().lostDigests().contains(digest);
+        return context.view().getMap().lostDigests().stream()
+                .anyMatch(lost -> lost.digest().equals(digest));
     }
 
     /**

@@ -34,7 +34,8 @@ public final class DamageRepairer {
             for (LogPage.Entry copy : context.store().listDamagedCopies(MAX_COPIES_PER_PASS)) {
                 // An unnamed node fetches nothing. A named one discards the copy once no source has the blob.
                 if (!context.view().isNamedBy(map.getPartition(copy.digest()))
-                        && map.lostDigests().contains(copy.digest())) {
+                        && map.lostDigests().stream()
+                                .anyMatch(lost -> lost.digest().equals(copy.digest()))) {
                     context.store().discardDamagedCopy(copy.digest());
                 } else {
                     copiesByPartition

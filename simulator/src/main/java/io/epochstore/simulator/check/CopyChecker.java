@@ -7,6 +7,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.Transition;
@@ -40,7 +41,7 @@ final class CopyChecker implements ClusterListener {
     @Override
     public void observeCommit(LedgerState oldState, Command command, Transition transition) {
         if (transition.delta() != null) {
-            safeToStopIds = SafetyCheck.listSafeToStop(transition.state(), _ -> true);
+            safeToStopIds = SafetyCheck.listSafeToStop(transition.state(), HolderFilter.ALL);
             savedBlobs.listGuaranteed().forEach(this::checkBlob);
         }
     }

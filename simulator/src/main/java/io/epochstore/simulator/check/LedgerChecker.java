@@ -141,7 +141,7 @@ public final class LedgerChecker implements ClusterListener {
             return;
         }
         ReplicaSet gate = replacedSets.put(
-                partition, new ReplicaSet(oldSet.nodeId0(), oldSet.nodeId1(), oldSet.nodeId2(), 0, map.epoch(), false));
+                partition, new ReplicaSet(oldSet.nodeId0(), oldSet.nodeId1(), oldSet.nodeId2(), 0, map.epoch(), 0));
         Invariant.REPLACEMENT_GATE.require(
                 replacedCount == 1 && (gate == null || passGate(map, partition, gate)),
                 () -> "replacedCount=%d after gate=%s in %s"

@@ -77,8 +77,7 @@ final class PathRecorder implements ClusterListener, NetworkObserver {
                     && !change.assignment().previous().contains(set)) {
                 CoverRule.Clause clause = CoverRule.findClause(
                         oldMap, old, set, id -> oldMap.getNode(id).health() == NodeHealth.UP);
-                environment.countPath("cover."
-                        + (set.isLossDeclared() ? "DECLARED_LOSS" : Objects.toString(clause, "MEMBER_DOWN_SINCE")));
+                environment.countPath("cover." + Objects.toString(clause, "MEMBER_DOWN_SINCE"));
             }
         }
     }

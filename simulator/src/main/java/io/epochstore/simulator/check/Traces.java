@@ -46,7 +46,8 @@ public final class Traces {
 
     private static String formatSet(ClusterMap map, ReplicaSet set) {
         return joinNames(map, set.listNodeIds()) + "@" + set.startEpoch()
-                + (set.isCurrent() ? "" : "-" + set.endEpoch()) + (set.isLossDeclared() ? "!" : "");
+                + (set.isCurrent() ? "" : "-" + set.endEpoch())
+                + (set.markBits() == 0 ? "" : "!" + Integer.toOctalString(set.markBits() >> 1));
     }
 
     private static String joinNames(ClusterMap map, List<Integer> nodeIds) {

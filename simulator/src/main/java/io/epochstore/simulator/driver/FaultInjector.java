@@ -4,6 +4,7 @@ import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
@@ -158,7 +159,7 @@ public final class FaultInjector {
     }
 
     private Runnable stopSafeNodes() {
-        List<StorageMachine> machines = SafetyCheck.listSafeToStop(cluster.log.getState(), _ -> true).stream()
+        List<StorageMachine> machines = SafetyCheck.listSafeToStop(cluster.log.getState(), HolderFilter.ALL).stream()
                 .map(cluster::getMachine)
                 .toList();
         machines.forEach(machine -> machine.stop(StorageMachine.StopKind.KILL));

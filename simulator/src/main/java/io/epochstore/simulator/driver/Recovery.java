@@ -141,7 +141,9 @@ public final class Recovery implements NetworkObserver {
                                 .filter(id -> isDestroyed(map.getNode(id))
                                         || map.getNode(id).storeIncarnation() > set.startEpoch())
                                 .toList();
-                        if (goneIds.size() > 1 && !set.isLossDeclared()) {
+                        if (goneIds.size() > 1
+                                && !goneIds.stream()
+                                        .allMatch(id -> map.getNode(id).isDeclaredLostTo(set))) {
                             lostIds.addAll(goneIds);
                         }
                     });

@@ -1,0 +1,86 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.map.EpochLease;
+import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.Operation;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** On the leader, waits until nodes that are declared lost, but may be running, can no longer give a wrong answer. */
+final class LossFence {
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalLedger ledger;
+    private final Runnable onProgress;
+    private boolean isProbing;
+    private boolean isAwaitingLeases;
+
+    /** {@code onProgress} runs after each wait, whether or not it has succeeded. */
+    LossFence(EventLoop loop, Transport transport, LocalLedger ledger, Runnable onProgress) {
+        this.loop = loop;
+        this.transport = transport;
+        this.ledger = ledger;
+        this.onProgress = onProgress;
+    }
+
+    /** P9: confirms the oldest declaration once a majority has applied it, since every majority check then learns of it. */
+    void confirmDeclaration() {
+        if (isProbing) {
+            return;
+        }
+        ledger.getState().listActiveOperations().stream()
+                .filter(Operation::isAwaitingFence)
+                .findFirst()
+                .ifPresent(this::probeMembers);
+    }
+
+    private void probeMembers(Operation operation) {
+        isProbing = true;
+        loop.schedule(RETRY_NANOS, () -> {
+            isProbing = false;
+            onProgress.run();
+        });
+        Set<Endpoint> appliedMembers = new HashSet<>();
+        LedgerMembership membership = ledger.getStatus().membership();
+        for (Endpoint member : membership.listMembers()) {
+            transport.sendRequest(
+                    member, Lane.INTERACTIVE, new LedgerRequest.ProbeMajority(0), PROBE_TIMEOUT_NANOS, response -> {
+                        boolean hadMajority = membership.isMajority(appliedMembers::contains);
+                        if (response instanceof Response.ProbeAck ack && ack.epoch() >= operation.epoch()) {
+                            appliedMembers.add(member);
+                        }
+                        if (!hadMajority && membership.isMajority(appliedMembers::contains)) {
+                            ledger.submitCommand(
+                                    new Command.ConfirmLoss(loop.readWallClockMillis(), operation.id()),
+                                    _ -> onProgress.run());
+                        }
+                    });
+        }
+    }
+
+    /** P4: opens the gates of declared nodes once every lease on an epoch below the present one has expired. */
+    void openGates() {
+        if (isAwaitingLeases) {
+            return;
+        }
+        isAwaitingLeases = true;
+        Command command = new Command.OpenGates(ledger.getState().getEpoch());
+        loop.schedule(
+                EpochLease.EXPIRY_WAIT_NANOS,
+                () -> ledger.submitCommand(command, _ -> {
+                    isAwaitingLeases = false;
+                    onProgress.run();
+                }));
+    }
+}

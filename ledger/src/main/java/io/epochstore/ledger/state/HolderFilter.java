@@ -1,0 +1,8 @@
+package io.epochstore.ledger.state;
+
+/** Selects the nodes whose copies of a partition count, by what the map does not show: responses, damage and lag. */
+public interface HolderFilter {
+    HolderFilter ALL = (_, _) -> true;
+
+    boolean isCounted(int nodeId, int partition);
+}
