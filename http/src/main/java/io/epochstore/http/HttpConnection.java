@@ -299,9 +299,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void beginExchange(HttpRequest request) {
         HttpExchange newExchange = new HttpExchange(this, request);
         exchange = newExchange;
-        if (request.decoderResult().isFailure()) {
+        HttpException refusal = request.decoderResult().isFailure()
+                ? describeDecoderFailure(request.decoderResult().cause())
+                : BodyHeaders.findRefusal(request);
+        if (refusal != null) {
             isBodyPending = true;
-            refuseAndClose(describeDecoderFailure(request.decoderResult().cause()));
+            refuseAndClose(refusal);
             return;
         }
         isBodyPending = newExchange.getContentLength() != 0;

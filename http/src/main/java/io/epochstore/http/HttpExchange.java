@@ -110,6 +110,11 @@ public final class HttpExchange {
         return request.headers().get(name);
     }
 
+    /** Returns the value of each occurrence of a header. */
+    public List<String> listHeaderValues(CharSequence name) {
+        return request.headers().getAll(name);
+    }
+
     /** Returns the declared size of the request body, or -1 if it is chunked. */
     public long getContentLength() {
         return contentLength;

@@ -35,6 +35,7 @@ class HttpServerTest {
     record Greeting(String firstName) {}
 
     private static final String TOKEN = "0123456789abcdef0123456789abcdef";
+    private static final String CHUNKED_JSON = "12\n{\"first_name\":\"a\"}\n0\n\n";
     private static final int MAX_BODY_BYTES = 100;
     private static final HttpLimits SHORT_TIMEOUT = new HttpLimits(10, 1000, Duration.ofMillis(500));
 
@@ -107,6 +108,49 @@ class HttpServerTest {
                 .readReply();
         assertThat(reply.status()).isEqualTo(400);
         assertThat(reply.body()).contains("invalid JSON body");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Transfer-Encoding: gzip, chunked",
+                "Transfer-Encoding: gzip\nTransfer-Encoding: chunked",
+                "Transfer-Encoding: chunked\ntransfer-encoding: Deflate",
+                "Transfer-Encoding: chunked, chunked",
+                "Transfer-Encoding: gzip",
+                "Transfer-Encoding: identity",
+                "Transfer-Encoding: chunked;q=1",
+                "Transfer-Encoding:",
+                "Content-Encoding: GZip\nTransfer-Encoding: chunked",
+                "Content-Encoding: identity, br\nTransfer-Encoding: chunked",
+                "Content-Encoding: identity\nCONTENT-ENCODING: zstd\nTransfer-Encoding: chunked",
+                "Content-Range: bytes 0-17/100\nTransfer-Encoding: chunked\nExpect: 100-continue"
+            })
+    void refusesEncodedOrPartialBodyAndCloses(String headers) throws IOException {
+        RawConnection connection = connect().sendText("POST /json HTTP/1.1\n" + headers + "\n\n" + CHUNKED_JSON);
+        Reply reply = connection.readReply();
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).containsPattern("(?i)transfer.(en)?coding|Content-(Encoding|Range)");
+        assertThat(reply.headers()).containsEntry("connection", "close");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HTTP/1.0\nTransfer-Encoding: chunked\n\n" + CHUNKED_JSON,
+                "HTTP/1.1\nTransfer-Encoding: gzip\nContent-Length: 2\n\n{}",
+                "HTTP/1.1\nContent-Length: 2\nContent-Length: 3\n\n{} ",
+                "HTTP/1.0\nContent-Length: 2\nContent-Length: 3\n\n{} "
+            })
+    void refusesAmbiguousFraming(String message) throws IOException {
+        assertThat(connect().sendText("POST /json " + message).readReply().status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void acceptsChunkedAndIdentityInAnyLetterCase() throws IOException {
+        String head = "POST /json HTTP/1.1\ntransfer-ENCODING: Chunked\nContent-Encoding: Identity, identity\n\n";
+        assertThat(connect().sendText(head + CHUNKED_JSON).readReply().body()).isEqualTo("{\"first_name\":\"a\"}");
     }
 
     @Test

@@ -147,7 +147,13 @@ class DataApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Content-Type: Multipart/Form-Data; boundary=a", "Content-Encoding: gzip"})
+    @ValueSource(
+            strings = {
+                "Content-Type: Multipart/Form-Data; boundary=a",
+                "Content-Type: text/plain\nContent-Type: multipart/mixed; boundary=a",
+                "Content-Encoding: gzip",
+                "Content-Encoding: identity\ncontent-encoding: gzip"
+            })
     void refusesPostOfEncodedBody(String header) throws IOException {
         byte[] content = createContent(100);
 
@@ -155,6 +161,22 @@ class DataApiTest {
                 .startsWith("HTTP/1.1 400")
                 .contains("expected the blob itself");
         assertError(reader.getBlob(Digest.compute(content)), 404, "NOT_FOUND");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Transfer-Encoding: gzip, chunked", "Transfer-Encoding: chunked\nContent-Range: bytes 0-63/128"})
+    void storesNothingOfCompressedOrPartialUpload(String headers) throws IOException {
+        String content = Digest.compute(createContent(16)).toString();
+        Digest digest = Digest.compute(content.getBytes(StandardCharsets.US_ASCII));
+        byte[] body =
+                "%x\r\n%s\r\n0\r\n\r\n".formatted(content.length(), content).getBytes(StandardCharsets.US_ASCII);
+        for (String target : List.of("POST /cas", "PUT /cas/" + digest)) {
+            assertThat(writer.sendRawRequest(target + " HTTP/1.1\n" + headers, body))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("is not supported");
+        }
+        assertError(reader.getBlob(digest), 404, "NOT_FOUND");
     }
 
     @Test

@@ -58,7 +58,7 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
     }
 
     void handlePost(HttpExchange exchange) {
-        checkBodyIsUnencoded(exchange);
+        checkContentType(exchange);
         Long epoch = parseEpochHeader(exchange);
         SpoolingReceiver.checkSize(exchange.getContentLength());
         receiveBlob(
@@ -133,17 +133,14 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
         }
     }
 
-    /** A POST names no digest, so nothing else would notice that a form or a compressed body is not the caller's file. */
-    private static void checkBodyIsUnencoded(HttpExchange exchange) {
-        String contentType = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
-        if (contentType != null && contentType.toLowerCase(Locale.ROOT).startsWith("multipart/form-data")) {
-            throw HttpException.createInvalidRequest(
-                    "Content-Type multipart/form-data is not supported, expected the blob itself as the body");
-        }
-        String encoding = exchange.findHeader(HttpHeaderNames.CONTENT_ENCODING);
-        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-            throw HttpException.createInvalidRequest(
-                    "Content-Encoding '%s' is not supported, expected the blob itself as the body".formatted(encoding));
+    /** A POST names no digest, so nothing else would detect that the body is a form around the caller's file. */
+    private static void checkContentType(HttpExchange exchange) {
+        for (String contentType : exchange.listHeaderValues(HttpHeaderNames.CONTENT_TYPE)) {
+            if (contentType.toLowerCase(Locale.ROOT).contains("multipart/")) {
+                throw HttpException.createInvalidRequest(
+                        "Content-Type '%.80s' is not supported, expected the blob itself as the body"
+                                .formatted(contentType));
+            }
         }
     }
 

@@ -1,0 +1,57 @@
+package io.epochstore.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates the headers that change the meaning of a request body. The server decodes only chunked framing, so a handler
+ * would take a compressed or partial body for the whole content.
+ */
+final class BodyHeaders {
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("[,\\s]+");
+
+    private BodyHeaders() {}
+
+    /** Returns why the body of {@code request} cannot be passed to a handler, or null if it can. */
+    static @Nullable HttpException findRefusal(HttpRequest request) {
+        String transferCodings = findJoinedValues(request.headers(), HttpHeaderNames.TRANSFER_ENCODING);
+        if (transferCodings != null && !request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+            return createRefusal("Transfer-Encoding", transferCodings, "Content-Length or HTTP/1.1");
+        }
+        if (transferCodings != null && !transferCodings.equalsIgnoreCase("chunked")) {
+            return createRefusal("Transfer-Encoding", transferCodings, "only 'chunked', or Content-Length");
+        }
+        if (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)) {
+            return null;
+        }
+        String contentCodings = findJoinedValues(request.headers(), HttpHeaderNames.CONTENT_ENCODING);
+        if (contentCodings != null && !isIdentity(contentCodings)) {
+            return createRefusal("Content-Encoding", contentCodings, "the blob itself or plain JSON as the body");
+        }
+        String contentRange = findJoinedValues(request.headers(), HttpHeaderNames.CONTENT_RANGE);
+        return contentRange == null
+                ? null
+                : createRefusal("Content-Range", contentRange, "the whole content in one request");
+    }
+
+    /** Repeated headers are equivalent to one with a comma-separated list (RFC 9110, section 5.3). */
+    private static @Nullable String findJoinedValues(HttpHeaders headers, CharSequence name) {
+        return headers.contains(name) ? String.join(", ", headers.getAll(name)) : null;
+    }
+
+    private static boolean isIdentity(String codings) {
+        return LIST_SEPARATOR
+                .splitAsStream(codings)
+                .allMatch(coding -> coding.isEmpty() || coding.equalsIgnoreCase("identity"));
+    }
+
+    private static HttpException createRefusal(String headerName, String value, String expected) {
+        return HttpException.createInvalidRequest(
+                "%s '%.80s' is not supported, expected %s".formatted(headerName, value, expected));
+    }
+}
