@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that change no node's state, on one shared cluster. */
@@ -93,6 +95,31 @@ class DataCommandsTest {
                         .filter(file -> !file.path("already_saved").asBoolean())
                         .map(file -> file.path("path").asString()))
                 .containsExactly(newFile.toString());
+    }
+
+    @Test
+    void putOfADirectoryFollowsLinksToDirectories() throws IOException {
+        Path file = writeRandomFile("link-target/file", 100);
+        Path directory = Files.createDirectory(FIXTURE.getScratchDirectory().resolve("links"));
+        Path firstLink = Files.createSymbolicLink(directory.resolve("first"), file.getParent());
+        Path secondLink = Files.createSymbolicLink(directory.resolve("second"), file.getParent());
+        Digest digest = Digest.compute(Files.readAllBytes(file));
+
+        assertThat(FIXTURE.runCli("put", directory).assertSuccess().stdout().lines())
+                .containsExactly(digest + "  " + firstLink.resolve("file"), digest + "  " + secondLink.resolve("file"));
+        assertThat(FIXTURE.getClient().get(digest)).isEqualTo(Files.readAllBytes(file));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"., cycle", "entry, cannot be resolved", "absent, cannot be resolved", "/dev/null, device"})
+    void putOfADirectoryFailsOnAnEntryThatItCannotStore(Path linkTarget, String expectedCause) throws IOException {
+        Path directory = Files.createTempDirectory(FIXTURE.getScratchDirectory(), "unstorable");
+        Files.writeString(directory.resolve("a-file"), "content");
+        Path entry = Files.createSymbolicLink(directory.resolve("entry"), linkTarget);
+
+        CommandResult result = FIXTURE.runCli("put", directory).assertFailure(1, entry.toString(), expectedCause);
+
+        assertThat(result.stdout()).isEmpty();
     }
 
     @Test

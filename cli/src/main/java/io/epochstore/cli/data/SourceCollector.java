@@ -1,0 +1,113 @@
+package io.epochstore.cli.data;
+
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Formats;
+import io.epochstore.core.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Expands the arguments of {@code put} to regular files. It follows symbolic links, and fails on an entry that cannot be
+ * stored: a user who sees exit code 0 may delete the originals.
+ */
+final class SourceCollector {
+    private final List<Uploader.Source> sources = new ArrayList<>();
+
+    /** The real paths of the directories from the argument down to the one that is being listed. */
+    private final Set<Path> ancestors = new HashSet<>();
+
+    private SourceCollector() {}
+
+    static List<Uploader.Source> collectSources(List<Path> paths) throws IOException {
+        SourceCollector collector = new SourceCollector();
+        for (Path path : paths) {
+            collector.collectArgument(path);
+        }
+        return collector.sources;
+    }
+
+    /** A pipe or device is read only if it is an argument, since reading it may block or never end. */
+    private void collectArgument(Path path) throws IOException {
+        if (path.equals(PutCommand.STANDARD_STREAM)) {
+            sources.add(spoolStream(path, System.in));
+        } else if (readAttributes(path).isOther()) {
+            try (InputStream pipe = Files.newInputStream(path)) {
+                sources.add(spoolStream(path, pipe));
+            }
+        } else {
+            collectEntry(path);
+        }
+    }
+
+    private void collectEntry(Path path) throws IOException {
+        BasicFileAttributes attributes = readAttributes(path);
+        if (attributes.isOther()) {
+            throw createError(path, "it is a pipe, socket or device, expected a regular file or a directory");
+        }
+        if (!Files.isReadable(path)) {
+            throw createError(path, "permission denied");
+        }
+        if (attributes.isDirectory()) {
+            collectDirectory(path);
+        } else {
+            sources.add(new Uploader.Source(path.toString(), path, attributes.size()));
+        }
+    }
+
+    private void collectDirectory(Path directory) throws IOException {
+        Path realPath = directory.toRealPath();
+        if (!ancestors.add(realPath)) {
+            throw createError(directory, "a symbolic link forms a cycle through " + realPath);
+        }
+        List<Path> children;
+        try (Stream<Path> stream = Files.list(directory)) {
+            children = stream.sorted().toList();
+        }
+        for (Path child : children) {
+            collectEntry(child);
+        }
+        ancestors.remove(realPath);
+    }
+
+    private static BasicFileAttributes readAttributes(Path path) throws IOException {
+        if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+            throw createError(
+                    path, "the symbolic link to %s cannot be resolved".formatted(Files.readSymbolicLink(path)));
+        }
+        return Files.readAttributes(path, BasicFileAttributes.class);
+    }
+
+    private static CommandException createError(Path path, String cause) {
+        return new CommandException(ExitCode.ERROR, Formats.escapeText("cannot store %s: %s".formatted(path, cause)));
+    }
+
+    /** The digest is sent before the content, so a stream has to be read twice. */
+    private static Uploader.Source spoolStream(Path name, InputStream stream) throws IOException {
+        Path spoolFile = Files.createTempFile("epochstore-", ".spool");
+        spoolFile.toFile().deleteOnExit();
+        try (OutputStream spool = Files.newOutputStream(spoolFile)) {
+            byte[] chunk = new byte[Limits.CHUNK_BYTES];
+            long size = 0;
+            for (int length; (length = stream.read(chunk)) >= 0; size += length) {
+                if (size + length > Limits.MAX_BLOB_BYTES) {
+                    throw new CommandException(
+                            ExitCode.ERROR,
+                            "TOO_LARGE",
+                            "%s exceeds the limit of %s".formatted(name, Formats.formatBytes(Limits.MAX_BLOB_BYTES)));
+                }
+                spool.write(chunk, 0, length);
+            }
+            return new Uploader.Source(name.toString(), spoolFile, size);
+        }
+    }
+}
