@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A {@link ProtocolClient} and five {@link ScriptedReplica}s on simulated time. Nodes 1, 2 and 3 start as the members. */
@@ -128,6 +129,17 @@ final class ScriptedCluster {
                         idleNanos[0] - scheduler.readNanos(), () -> replica.handleRequest(request, responder));
             });
         }
+    }
+
+    /** Has the node decide each request at once, and answer after the delay that {@code delays} gives for it. */
+    void delayResponses(int nodeId, Function<Request, Duration> delays) {
+        transports
+                .get(nodeId - 1)
+                .setRequestHandler((request, responder) -> getReplica(nodeId)
+                        .handleRequest(
+                                request,
+                                response -> getLoop(nodeId)
+                                        .schedule(delays.apply(request).toNanos(), () -> responder.accept(response))));
     }
 
     List<Integer> listHolders(Digest digest) {

@@ -10,10 +10,13 @@ import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Done;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.Pong;
 import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Lane;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ final class ReplicaWrite extends WriteSequence {
 
     private long attemptEpoch = -1;
     private boolean isRetry;
+    private boolean isCommitPending;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
     private boolean mayHaveAddedCopy;
@@ -87,6 +91,17 @@ final class ReplicaWrite extends WriteSequence {
         }
     }
 
+    /** A node sends nothing while it verifies a copy. A pong shows that it and its disk work, and so counts as progress. */
+    void checkCommitProgress() {
+        if (isCommitPending) {
+            peer.sendRequest(Lane.INTERACTIVE, new Ping(), REQUEST_TIMEOUT_NANOS, response -> {
+                if (response instanceof Pong) {
+                    operation.recordProgress();
+                }
+            });
+        }
+    }
+
     /** Takes the next step toward an acknowledgment in {@code epoch}. The node is now at the address of {@code newestPeer}. */
     void advance(Peer newestPeer, long epoch) {
         if (!newestPeer.equals(peer)) {
@@ -134,8 +149,12 @@ final class ReplicaWrite extends WriteSequence {
 
     @Override
     void sendCommit(long uploadId) {
-        Commit commit = new Commit(attemptEpoch, operation.digest, uploadId);
-        peer.sendRequest(commit.getLane(), commit, REQUEST_TIMEOUT_NANOS, this::handleWriteResponse);
+        Commit commit = new Commit(attemptEpoch, operation.digest, uploadId, Math.max(0, acknowledgedEpoch));
+        isCommitPending = true;
+        peer.sendRequest(commit.getLane(), commit, computeCommitTimeoutNanos(), response -> {
+            isCommitPending = false;
+            handleWriteResponse(response);
+        });
     }
 
     /** Holds the request's slots while the source is read, or one free slot would admit every waiting write. */

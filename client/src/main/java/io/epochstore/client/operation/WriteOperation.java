@@ -90,6 +90,9 @@ public final class WriteOperation extends Operation {
         if (!isSaved && fixedEpoch == NEWEST_EPOCH) {
             replicas.forEach(ReplicaWrite::permitRetry);
         }
+        if (source.getSize() > MAX_STALL_BYTES) {
+            replicas.forEach(ReplicaWrite::checkCommitProgress);
+        }
         advance();
     }
 

@@ -82,6 +82,11 @@ abstract class WriteSequence {
         return needsContent || uploadId != 0;
     }
 
+    /** Allows for the verification of a copy that the node already has. */
+    final long computeCommitTimeoutNanos() {
+        return REQUEST_TIMEOUT_NANOS + size * WriteOperation.TIMEOUT_NANOS_PER_BYTE;
+    }
+
     /** Returns true, and makes the content the next request, if {@code response} asks for it in answer to a commit. */
     final boolean acceptContentNeeded(Response response) {
         if (needsContent || !(response instanceof Failure failure) || failure.code() != ErrorCode.CONTENT_NEEDED) {

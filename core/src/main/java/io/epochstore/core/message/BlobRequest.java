@@ -52,12 +52,19 @@ public sealed interface BlobRequest extends Request {
 
     /**
      * Writes a blob without its content, from the node's own copy or from a completely staged upload. Answered by
-     * {@link Response.Stored}, or fails with {@code CONTENT_NEEDED}. An upload survives a refused commit.
+     * {@link Response.Stored}, or fails with {@code CONTENT_NEEDED}. An upload survives a refused commit. The node first
+     * verifies its own copy, which takes time in proportion to the size.
      *
      * @param uploadId 0 if nothing was staged
+     * @param verifiedEpoch the epoch in which this node has already acknowledged this write, or 0. A node whose
+     *     incarnation is not above it does not verify again, or a very large write might never fit into one epoch
      */
     @Tag(13)
-    record Commit(long epoch, Digest digest, long uploadId) implements Write {}
+    record Commit(long epoch, Digest digest, long uploadId, long verifiedEpoch) implements Write {
+        public Commit(long epoch, Digest digest, long uploadId) {
+            this(epoch, digest, uploadId, 0);
+        }
+    }
 
     /**
      * Stages one chunk of a blob that is larger than {@link Limits#CHUNK_BYTES}. Every chunk but the last has that size,
