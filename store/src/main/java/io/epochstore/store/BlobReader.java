@@ -3,14 +3,13 @@ package io.epochstore.store;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,12 +35,14 @@ final class BlobReader {
 
     private final StoreContext context;
     private final SegmentHandles handles;
+    private final BlobVerifier verifier;
     private long queuedBytes;
     private volatile boolean usesFileRanges;
 
-    BlobReader(StoreContext context, SegmentHandles handles) {
+    BlobReader(StoreContext context, SegmentHandles handles, BlobVerifier verifier) {
         this.context = context;
         this.handles = handles;
+        this.verifier = verifier;
     }
 
     void enableFileRanges() {
@@ -53,29 +54,28 @@ final class BlobReader {
             throw new IllegalArgumentException("offset=%d or maxLength=%d is negative".formatted(offset, maxLength));
         }
         Copy copy = context.index().findCopy(digest);
-        if (copy == null || context.index().isDamaged(copy)) {
-            callback.accept(copy == null ? ReadResult.Miss.ABSENT : ReadResult.Miss.DAMAGED);
-            return;
-        }
-        int length = Math.clamp(copy.size() - offset, 0, maxLength);
-        byte[] bytes = length == 0 ? new byte[0] : readInline(copy, (int) offset, length);
-        if (bytes != null) {
-            callback.accept(new ReadResult.Found(copy.size(), new Payload(bytes)));
-        } else if (queuedBytes >= context.options().maxQueuedBytes()
-                || context.tasks().isClosing()) {
-            callback.accept(ReadResult.Miss.OVERLOADED);
+        if (copy == null) {
+            callback.accept(ReadResult.Miss.ABSENT);
+        } else if (context.index().isDamaged(copy)) {
+            verifyAndRead(digest, offset, maxLength, callback);
         } else {
-            readOnPool(copy, offset, length, callback);
+            readCopy(copy, offset, Math.clamp(copy.size() - offset, 0, maxLength), callback);
         }
     }
 
-    private byte @Nullable [] readInline(Copy copy, int offset, int length) {
+    /** Returns the content if the blob is small, cached and intact. Does not block. */
+    byte @Nullable [] readCachedBlob(Copy copy) {
         DiskFile file = copy.size() > MAX_INLINE_READ_BYTES ? null : handles.findFile(copy.segmentId());
         RecordFormat.Content content = file == null ? null : context.format().readCachedBlob(file, copy);
-        return content == null ? null : sliceBytes(content.bytes(), offset, length);
+        return content == null ? null : content.bytes();
     }
 
-    private void readOnPool(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
+    /** Reads a range within the blob, and at least one record. */
+    void readOnPool(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
+        if (queuedBytes >= context.options().maxQueuedBytes() || context.tasks().isClosing()) {
+            callback.accept(ReadResult.Miss.OVERLOADED);
+            return;
+        }
         long charge = Math.max(length, Math.clamp(copy.size(), MIN_QUEUED_BYTES, Limits.CHUNK_BYTES));
         queuedBytes += charge;
         SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
@@ -97,9 +97,32 @@ final class BlobReader {
                         },
                         failure -> {
                             release.run();
-                            LOG.warn("cannot open file={}: {}", copy.getFileName(), failure.toString());
-                            callback.accept(ReadResult.Miss.OVERLOADED);
+                            if (failure instanceof DescriptorLimitException) {
+                                LOG.warn("cannot open file={}: {}", copy.getFileName(), failure.toString());
+                                callback.accept(ReadResult.Miss.OVERLOADED);
+                            } else {
+                                failRead(copy, offset, length, failure.toString(), callback);
+                            }
                         });
+    }
+
+    /** The error that marked the copy may have been transient. */
+    private void verifyAndRead(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+        verifier.verifyBlob(digest, state -> {
+            switch (state) {
+                case DURABLE, ABSENT -> readBlob(digest, offset, maxLength, callback);
+                case DAMAGED, PENDING -> callback.accept(ReadResult.Miss.DAMAGED);
+            }
+        });
+    }
+
+    private void readCopy(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
+        byte[] bytes = length == 0 ? new byte[0] : readCachedBlob(copy);
+        if (bytes == null) {
+            readOnPool(copy, offset, length, callback);
+        } else {
+            callback.accept(new ReadResult.Found(copy.size(), new Payload(sliceBytes(bytes, (int) offset, length))));
+        }
     }
 
     private void completeRead(Copy copy, long offset, int length, Outcome outcome, Consumer<ReadResult> callback) {
@@ -108,7 +131,13 @@ final class BlobReader {
         }
         if (outcome.payload() != null) {
             callback.accept(new ReadResult.Found(copy.size(), outcome.payload()));
-        } else if (context.reportDamage(copy)) {
+        } else {
+            failRead(copy, offset, length, StoreContext.INVALID_RECORD, callback);
+        }
+    }
+
+    private void failRead(Copy copy, long offset, int length, String cause, Consumer<ReadResult> callback) {
+        if (context.reportDamage(copy, (int) (offset / Limits.CHUNK_BYTES), cause)) {
             callback.accept(ReadResult.Miss.DAMAGED);
         } else {
             readBlob(copy.digest(), offset, length, callback);
@@ -116,21 +145,20 @@ final class BlobReader {
     }
 
     private Outcome openAndRead(Copy copy, long offset, int length) throws IOException {
-        DiskFile file;
+        DiskFile file = context.disk().openFile(copy.getFileName());
+        DiskFile retainedFile = null;
         try {
-            file = context.disk().openFile(copy.getFileName());
-        } catch (NoSuchFileException e) {
-            return new Outcome(null, null);
+            Payload payload = readRange(file, copy, offset, length);
+            retainedFile = copy.hasOwnFile() ? null : file;
+            return new Outcome(payload, retainedFile);
+        } finally {
+            if (retainedFile == null) {
+                file.close();
+            }
         }
-        Payload payload = readRange(file, copy, offset, length);
-        if (copy.hasOwnFile()) {
-            file.close();
-            return new Outcome(payload, null);
-        }
-        return new Outcome(payload, file);
     }
 
-    private @Nullable Payload readRange(DiskFile file, Copy copy, long offset, int length) {
+    private @Nullable Payload readRange(DiskFile file, Copy copy, long offset, int length) throws IOException {
         int chunkIndex = (int) (offset / Limits.CHUNK_BYTES);
         if (length > Limits.MAX_INLINE_BYTES
                 && offset % Limits.CHUNK_BYTES == 0
@@ -143,9 +171,10 @@ final class BlobReader {
         return bytes == null ? null : new Payload(bytes);
     }
 
-    private byte @Nullable [] copyRange(DiskFile file, Copy copy, long offset, int length) {
+    private byte @Nullable [] copyRange(DiskFile file, Copy copy, long offset, int length) throws IOException {
         ByteBuffer range = null;
-        for (long next = offset; next < offset + length; ) {
+        long next = offset;
+        do {
             RecordFormat.Content chunk = context.format().readChunk(file, copy, (int) (next / Limits.CHUNK_BYTES));
             if (chunk == null) {
                 return null;
@@ -157,8 +186,8 @@ final class BlobReader {
             }
             range = (range == null ? ByteBuffer.allocate(length) : range).put(chunk.bytes(), start, count);
             next += count;
-        }
-        return Objects.requireNonNull(range).array();
+        } while (next < offset + length);
+        return range.array();
     }
 
     private static byte[] sliceBytes(byte[] bytes, int offset, int length) {

@@ -5,6 +5,8 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.LostDigest;
+import io.epochstore.core.message.HighWaterMark;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -30,6 +32,24 @@ public interface BlobStore {
     /** Returns the highest incarnation of any stored log position, or 0. */
     long getLastIncarnation();
 
+    /** Permits the formats of the committed {@code clusterVersion}, for good. A lower version is ignored. */
+    void setClusterVersion(int clusterVersion);
+
+    /** Returns the ledger's mark, as far as it is durable. */
+    HighWaterMark getHighWaterMark();
+
+    /** Merges {@code mark} into the stored one, durably. Works before {@link #activate}, and on a full disk. */
+    void raiseHighWaterMark(HighWaterMark mark, Consumer<WriteResult> callback);
+
+    /**
+     * Returns what {@link #recordExclusiveIncarnation} last recorded in this very directory since the machine booted, or 0.
+     * No other process of that incarnation can be running (P1).
+     */
+    long getExclusiveIncarnation();
+
+    /** Records in the lock file, in the background, that the leases of all incarnations before this one have ended. */
+    void recordExclusiveIncarnation(long incarnation);
+
     CopyState getCopyState(Digest digest);
 
     /** Returns a number that rises whenever some copy stops being {@link CopyState#DURABLE}. */
@@ -38,13 +58,22 @@ public interface BlobStore {
     /** Returns the size of a durable or damaged copy, or -1. */
     long getBlobSize(Digest digest);
 
-    /** Reads up to {@code maxLength} bytes from {@code offset}, and verifies their checksum. */
+    /**
+     * Reads up to {@code maxLength} bytes from {@code offset}, and verifies their checksum. A damaged copy is served only if
+     * it passes a verification first.
+     */
     void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+
+    /**
+     * Reads the whole copy from its file, compares it with {@code digest}, and sets or clears its damage. Answers {@link
+     * CopyState#DURABLE} only if it is intact, and {@link CopyState#PENDING} also if the store is too busy to tell.
+     */
+    void verifyBlob(Digest digest, Consumer<CopyState> callback);
 
     /**
      * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.
      * The append is ordered at this call. It succeeds once a copy is durable and listed in the digest log; an existing
-     * copy is not written again unless it is damaged.
+     * copy is read, and is replaced unless it is intact.
      */
     void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback);
 
@@ -87,11 +116,34 @@ public interface BlobStore {
     /** Returns the partitions that have a blob or a cursor, in ascending order. */
     List<PartitionUsage> listPartitionUsage();
 
-    /** Returns up to {@code maxCount} copies that a read or the scrub found damaged. Storing one again repairs it. */
+    /** Returns up to {@code maxCount} copies that were found corrupt or unreadable. Storing one again repairs it. */
     List<LogPage.Entry> listDamagedCopies(int maxCount);
 
-    /** Removes a damaged copy whose loss an operator has declared. Does nothing to an intact copy. */
-    void discardDamagedCopy(Digest digest);
+    /** Returns the partitions that have a damaged copy, in ascending order. */
+    List<Integer> listDamagedPartitions();
+
+    /**
+     * Returns the partitions that may lack records which were durable and whose digests are unknown, in ascending order. If
+     * even the number of partitions is unknown, it has every possible ID. Each start finds them again until {@link
+     * #activate}, which must follow a registration that reported them.
+     */
+    List<Integer> listLostPartitions();
+
+    /** Takes the declarations of each map, in the step that adopts it, and so before any write of its epoch. */
+    void applyLossDeclarations(List<LostDigest> lostDigests);
+
+    /** Returns whether the listed copy predates a declaration of its loss, and has not been found intact since. */
+    boolean isDeclaredLost(Digest digest);
+
+    /**
+     * Verifies a copy that {@link #isDeclaredLost}, and removes it if it is damaged. {@code callback} gets true in the same
+     * step as the removal.
+     */
+    void discardDamagedCopy(Digest digest, Consumer<Boolean> callback);
+
+    default void discardDamagedCopy(Digest digest) {
+        discardDamagedCopy(digest, _ -> {});
+    }
 
     void setScrubRate(long bytesPerSecond);
 
@@ -111,7 +163,10 @@ public interface BlobStore {
          */
         void writeChunk(Payload content, Consumer<WriteResult> callback);
 
-        /** As {@link BlobStore#appendBlob}, once the last chunk has succeeded. Ends the upload. */
+        /**
+         * As {@link BlobStore#appendBlob}, once the last chunk has succeeded. Ends the upload. The staged file is verified
+         * and durable, so it replaces an existing copy, which costs less than reading that.
+         */
         void commit(Consumer<WriteResult> callback);
 
         /** Deletes what was staged. Does nothing after a commit. */

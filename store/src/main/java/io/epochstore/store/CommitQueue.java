@@ -28,6 +28,7 @@ final class CommitQueue {
     private final Map<Digest, Write> pendingWrites = new HashMap<>();
 
     private final BatchPacer pacer;
+    private final CommitRangeWriter rangeWriter;
     private @Nullable ActiveSegment activeSegment;
     private @Nullable Batch runningBatch;
     private long queuedBytes;
@@ -38,6 +39,7 @@ final class CommitQueue {
         this.checkpointSaver = checkpointSaver;
         this.replacedCopyConsumer = replacedCopyConsumer;
         pacer = new BatchPacer(context.loop(), this::flushQueue);
+        rangeWriter = new CommitRangeWriter(context);
         nextSequence = context.index().findUnusedSequence();
     }
 
@@ -49,10 +51,10 @@ final class CommitQueue {
         return !pendingWrites.isEmpty() && pendingWrites.containsKey(digest);
     }
 
-    /** Stores a new copy, unless an intact one is durable or pending. */
+    /** Stores a new copy, which replaces any listed one, unless another is pending. */
     void submitWrite(Write write, Consumer<WriteResult> callback) {
         WriteResult refusal = context.tasks().checkWritable();
-        if (refusal != WriteResult.OK || context.index().getCopyState(write.digest) == CopyState.DURABLE) {
+        if (refusal != WriteResult.OK) {
             callback.accept(refusal);
             return;
         }
@@ -98,6 +100,12 @@ final class CommitQueue {
             activeSegment.seal();
             activeSegment = null;
         }
+    }
+
+    /** Closes the files. No write may be pending. */
+    void close() {
+        sealActiveSegment();
+        rangeWriter.close();
     }
 
     @Nullable
@@ -151,11 +159,12 @@ final class CommitQueue {
         }
         runningBatch = batch;
         pacer.recordBatch(batch.items.size());
+        DiskTasks.Action commit = () -> {
+            batch.commit(context.disk(), context.format());
+            rangeWriter.recordBatch(batch);
+        };
         context.tasks()
-                .submitTimedWrite(
-                        context.executors().commit(),
-                        () -> batch.commit(context.disk(), context.format()),
-                        result -> completeBatch(batch, target, result));
+                .submitTimedWrite(context.executors().commit(), commit, result -> completeBatch(batch, target, result));
     }
 
     /** Recovery must not see a blob without the activation and the release that preceded it. */
@@ -172,6 +181,9 @@ final class CommitQueue {
             retireWrite(item.write);
             if (results[index] == WriteResult.OK) {
                 listCopy(item.write, item.copy, target);
+            } else {
+                // The unused sequence ends the commit range, so a checkpoint must record the copies before it.
+                context.index().raiseWriteBarrier();
             }
         }
         runningBatch = null;

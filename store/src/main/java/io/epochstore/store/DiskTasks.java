@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,11 @@ final class DiskTasks {
                 }
             });
         });
+    }
+
+    /** Runs a task that handles its own I/O errors. */
+    <T> void submit(Executor executor, Supplier<T> task, Consumer<T> callback) {
+        submit(executor, task::get, callback, _ -> {});
     }
 
     /** Runs a modification. Any failure other than a full disk fails the store. */

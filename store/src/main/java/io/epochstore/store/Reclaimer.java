@@ -110,8 +110,8 @@ final class Reclaimer {
             isRunning = false;
         } else {
             context.segments().markClean(segment);
-            if (!segment.isSealed) {
-                // Sealing marks it dirty again.
+            if (!segment.isSealed || segment.hasUnreadPages) {
+                // Sealing, or the next recovery, marks it dirty again.
                 pacer.scheduleStep(0, this::runJob);
             } else if (segment.liveBytes == 0) {
                 deleteSegment(segment);

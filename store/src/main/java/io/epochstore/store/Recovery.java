@@ -1,9 +1,11 @@
 package io.epochstore.store;
 
+import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Bytes;
 import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.Identity;
@@ -12,12 +14,15 @@ import io.epochstore.store.format.SegmentScanner;
 import io.epochstore.store.format.SegmentSummary;
 import io.epochstore.store.index.BlobIndex;
 import io.epochstore.store.index.IndexBuilder;
+import io.epochstore.store.index.IndexBuilder.Condition;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,19 +51,29 @@ final class Recovery {
     /** The bytes that each segment's summary lists. Where fewer are live, the segment has unexamined garbage. */
     private final Map<Integer, Long> summarizedBytes = new HashMap<>();
 
+    private final Map<Copy, Condition> scanFailures = new HashMap<>();
+    private final Set<Integer> unopenedSegmentIds = new HashSet<>();
+
+    /** A record with a lower sequence was durable, and so may have been acknowledged. */
+    private final long durableSequenceLimit;
+
     Recovery(Disk disk, StoreOptions options, Identity identity, @Nullable Checkpoint checkpoint) {
         this.disk = disk;
         format = new RecordFormat(identity.secret());
         hasCheckpoint = checkpoint != null;
         space = new SpaceAccount(options);
+        CommitRange commitRange = CommitRange.load(disk);
+        // Without a checkpoint, a punched record cannot be told from a damaged one. All partitions are lost then.
+        durableSequenceLimit = checkpoint == null ? 0 : Math.max(checkpoint.sequenceLimit(), commitRange.endSequence());
         builder = new IndexBuilder(
                 checkpoint == null ? Checkpoint.createEmpty() : checkpoint,
+                commitRange,
                 Bytes.mixBits(identity.secret()),
-                copy -> !copy.hasOwnFile() && copy.getEndOffset() > getSegment(copy).sizeBytes);
+                this::getCondition);
     }
 
     Result recoverFiles(List<String> fileNames) throws IOException {
-        Set<Integer> segmentIds = new TreeSet<>();
+        NavigableSet<Integer> segmentIds = new TreeSet<>();
         List<String> blobFileNames = new ArrayList<>();
         for (String name : fileNames) {
             FileNames.parseSegmentId(name).ifPresent(segmentIds::add);
@@ -71,11 +86,16 @@ final class Recovery {
                 disk.deleteFile(name);
             }
         }
-        if (!hasCheckpoint && !segmentIds.isEmpty()) {
-            LOG.warn("data directory {} has no intact checkpoint; scanning {} segments", disk, segmentIds.size());
+        if (!hasCheckpoint && !(segmentIds.isEmpty() && blobFileNames.isEmpty())) {
+            builder.reportUnattributedLoss("data directory %s has no intact checkpoint".formatted(disk));
         }
         for (int segmentId : segmentIds) {
-            recoverSegment(segments.addSegment(segmentId));
+            Segment segment = segments.addSegment(segmentId);
+            recoverSegment(segment);
+            if (segment.hasUnreadPages && segmentId == segmentIds.getLast()) {
+                // After a power loss, nothing else has a trace of the last segment's newest records.
+                builder.reportUnattributedLoss("segment=%d has unreadable pages".formatted(segmentId));
+            }
         }
         disk.syncDirectory();
 
@@ -102,18 +122,18 @@ final class Recovery {
         SegmentSummary summary = hasCheckpoint ? SegmentSummary.load(disk, segment.id) : null;
         try (DiskFile file = disk.openFile(FileNames.formatSegment(segment.id))) {
             if (summary == null) {
-                file.sync();
-                // After a failed fsync, the cache may show bytes that the device never got.
-                file.evictCache();
-                summary = SegmentScanner.scanSegment(file, segment.id, format);
-                summary.save(disk);
+                summary = scanSegment(segment, file);
             }
             segment.sizeBytes = file.getSize();
         } catch (NoSuchFileException e) {
-            if (summary == null) {
-                disk.deleteFile(FileNames.formatSummary(segment.id));
-                summary = new SegmentSummary(segment.id, 0);
+            summary = Objects.requireNonNullElse(summary, new SegmentSummary(segment.id, 0));
+        } catch (IOException e) {
+            if (summary == null || e instanceof DescriptorLimitException) {
+                throw e;
             }
+            LOG.warn("the copies in segment={} count as damaged until it can be opened: {}", segment.id, e.toString());
+            unopenedSegmentIds.add(segment.id);
+            segment.sizeBytes = summary.getEndOffset();
         }
         segment.holeBytes = Math.min(summary.getHoleBytes(), segment.sizeBytes);
         segment.isSealed = true;
@@ -126,6 +146,38 @@ final class Recovery {
             byteCount += copy.getDiskBytes();
         }
         summarizedBytes.put(segment.id, byteCount);
+    }
+
+    private SegmentSummary scanSegment(Segment segment, DiskFile file) throws IOException {
+        file.sync();
+        // After a failed fsync, the cache may show bytes that the device never got.
+        file.evictCache();
+        SegmentScanner.Result scan = SegmentScanner.scanSegment(file, segment.id, format);
+        scan.unreadableCopies().forEach(copy -> scanFailures.put(copy, Condition.DAMAGED));
+        for (Copy copy : scan.corruptCopies()) {
+            scanFailures.put(copy, copy.sequence() < durableSequenceLimit ? Condition.DAMAGED : Condition.TORN);
+        }
+        if (!scan.isComplete()) {
+            LOG.warn("segment={} has unreadable pages, and is kept whole until a start can read them", segment.id);
+            segment.hasUnreadPages = true;
+            builder.reserveSequences(file.getSize() / RecordFormat.HEADER_BYTES);
+        } else if (scan.corruptCopies().isEmpty()) {
+            scan.summary().save(disk);
+        } else {
+            // A summary would hide the failures. The cleanup writes it once a checkpoint has recorded them.
+            segments.markDirty(segment);
+        }
+        return scan.summary();
+    }
+
+    private Condition getCondition(Copy copy) {
+        if (copy.hasOwnFile()) {
+            return Condition.PRESENT;
+        }
+        boolean isMissing = copy.getEndOffset() > getSegment(copy).sizeBytes
+                || (!unopenedSegmentIds.isEmpty() && unopenedSegmentIds.contains(copy.segmentId()));
+        Condition condition = isMissing ? Condition.DAMAGED : Condition.PRESENT;
+        return scanFailures.isEmpty() ? condition : scanFailures.getOrDefault(copy, condition);
     }
 
     /** Called twice per blob, so it avoids the table's sorted map. */

@@ -12,6 +12,9 @@ final class Segment {
     /** Whether appends to it and the write of its summary have ended. */
     boolean isSealed;
 
+    /** Whether recovery could not read all of it. It may hold records that the index lacks, so it is not reclaimed. */
+    boolean hasUnreadPages;
+
     Segment(int id) {
         this.id = id;
     }
@@ -21,6 +24,6 @@ final class Segment {
     }
 
     long getGarbageBytes() {
-        return Math.max(0, getAllocatedBytes() - liveBytes);
+        return hasUnreadPages ? 0 : Math.max(0, getAllocatedBytes() - liveBytes);
     }
 }

@@ -36,6 +36,7 @@ final class SegmentCleanup {
     private final CommitQueue commits;
     private final ReclaimPacer pacer;
     private final Segment segment;
+    private final String fileName;
     private final double compactionThreshold;
     private final Runnable onDone;
     private final int alignment;
@@ -61,6 +62,7 @@ final class SegmentCleanup {
         this.segment = segment;
         this.compactionThreshold = compactionThreshold;
         this.onDone = onDone;
+        fileName = FileNames.formatSegment(segment.id);
         alignment = context.options().reclaimPolicy().holeAlignmentBytes();
     }
 
@@ -69,12 +71,13 @@ final class SegmentCleanup {
     }
 
     private SegmentSummary loadSummary() throws IOException {
-        SegmentSummary summary = SegmentSummary.load(context.disk(), segment.id);
-        if (summary != null) {
-            return summary;
-        }
-        try (DiskFile file = openSegment()) {
-            return SegmentScanner.scanSegment(file, segment.id, context.format());
+        // A segment that is missing or cannot be opened is left as it is, until its copies are repaired.
+        try (DiskFile file = context.disk().openFile(fileName)) {
+            SegmentSummary summary = SegmentSummary.load(context.disk(), segment.id);
+            return summary != null
+                    ? summary
+                    : SegmentScanner.scanSegment(file, segment.id, context.format())
+                            .summary();
         }
     }
 
@@ -91,6 +94,13 @@ final class SegmentCleanup {
         }
         if (endIndex < summary.getCopyCount()) {
             pacer.scheduleStep(MAX_STEP_LOOKUPS * 64L, () -> classifyRecords(summary, endIndex));
+            return;
+        }
+        if (liveCopies.stream().mapToLong(Copy::getDiskBytes).sum() != segment.liveBytes) {
+            // Either the scan missed a live record, which a hole would destroy, or one was removed meanwhile. The
+            // removal
+            // or the repair of that record marks the segment dirty again.
+            onDone.run();
             return;
         }
         addGap(segment.sizeBytes);
@@ -145,22 +155,28 @@ final class SegmentCleanup {
                         })));
     }
 
-    /** Returns an empty content for each damaged copy. */
+    /** Returns an empty content for each copy that is corrupt or unreadable. */
     private List<Optional<RecordFormat.Content>> readCopies(List<Copy> copies, int spanBytes) throws IOException {
-        List<Optional<RecordFormat.Content>> contents = new ArrayList<>();
         int startOffset = copies.getFirst().offset();
-        try (DiskFile file = openSegment()) {
+        byte[] span = new byte[spanBytes];
+        try (DiskFile file = context.disk().openFile(fileName)) {
             try {
-                byte[] span = new byte[spanBytes];
                 file.read(startOffset, span);
-                copies.forEach(copy -> contents.add(
-                        Optional.ofNullable(context.format().extractBlob(copy, span, copy.offset() - startOffset))));
             } catch (IOException e) {
-                copies.forEach(copy ->
-                        contents.add(Optional.ofNullable(context.format().readChunk(file, copy, 0))));
+                return copies.stream().map(copy -> tryReadCopy(file, copy)).toList();
             }
         }
-        return contents;
+        return copies.stream()
+                .map(copy -> Optional.ofNullable(context.format().extractBlob(copy, span, copy.offset() - startOffset)))
+                .toList();
+    }
+
+    private Optional<RecordFormat.Content> tryReadCopy(DiskFile file, Copy copy) {
+        try {
+            return Optional.ofNullable(context.format().readChunk(file, copy, 0));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     /** Tells {@code callback} whether every intact copy was moved. */
@@ -171,7 +187,7 @@ final class SegmentCleanup {
             Copy copy = copies.get(index);
             RecordFormat.Content content = contents.get(index).orElse(null);
             if (content == null) {
-                context.reportDamage(copy);
+                context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
             } else if (context.index().isListed(copy)) {
                 commits.submitRelocation(copy, content, results::add);
             }
@@ -194,7 +210,7 @@ final class SegmentCleanup {
         }
         List<Hole> holes = newHoles.subList(startIndex, Math.min(newHoles.size(), startIndex + MAX_STEP_HOLES));
         DiskTasks.Action punching = () -> {
-            try (DiskFile file = openSegment()) {
+            try (DiskFile file = context.disk().openOrCreateFile(fileName)) {
                 for (Hole hole : holes) {
                     canPunch &= file.punchHole(hole.position(), hole.length());
                 }
@@ -206,7 +222,7 @@ final class SegmentCleanup {
     /** Drops the dead records from the summary, so that recovery skips them and knows that this work is done. */
     private void rewriteSummary() {
         DiskTasks.Action rewrite = () -> {
-            try (DiskFile file = openSegment()) {
+            try (DiskFile file = context.disk().openOrCreateFile(fileName)) {
                 file.sync();
             }
             SegmentSummary summary = new SegmentSummary(segment.id, holeBytes);
@@ -216,11 +232,6 @@ final class SegmentCleanup {
         context.space().recordDeallocation(holeBytes - segment.holeBytes);
         segment.holeBytes = holeBytes;
         submitWrite(rewrite, HOLE_CHARGE_BYTES + 48L * liveCopies.size(), onDone);
-    }
-
-    /** A segment that is missing gets an empty file, in which every copy fails verification. */
-    private DiskFile openSegment() throws IOException {
-        return context.disk().openOrCreateFile(FileNames.formatSegment(segment.id));
     }
 
     private <T> void submitRead(DiskTasks.Task<T> task, Consumer<T> onSuccess) {

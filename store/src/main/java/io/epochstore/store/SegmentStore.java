@@ -6,7 +6,10 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.Payload;
+import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.disk.Disk;
+import io.epochstore.core.map.LostDigest;
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
@@ -35,9 +38,14 @@ public final class SegmentStore implements BlobStore {
     private final BlobIndex index;
     private final BackgroundSaver checkpointSaver;
     private final BackgroundSaver metadataSaver;
+    private final IdentitySaver identitySaver;
+    private final LossDeclarations declarations;
     private final CommitQueue commits;
     private final SegmentHandles handles;
+    private final BlobVerifier verifier;
     private final BlobReader reader;
+    private final DuplicateFilter duplicateFilter;
+    private final LockRecord lockRecord;
     private final Reclaimer reclaimer;
     private final Scrubber scrubber;
     private final UploadBudget uploadBudget;
@@ -54,8 +62,10 @@ public final class SegmentStore implements BlobStore {
         List<String> fileNames = disk.listFiles();
         disk.syncDirectory();
         UUID newStoreId = new UUID(random.nextLong(), random.nextLong());
-        Identity identity = new Identity(options.clusterId(), options.nodeName(), newStoreId, random.nextLong())
+        Identity.Stored storedIdentity = new Identity(
+                        options.clusterId(), options.nodeName(), newStoreId, random.nextLong(), null)
                 .loadOrFormat(disk, fileNames);
+        Identity identity = storedIdentity.identity();
         storeId = identity.storeId();
 
         MirroredFile metadataFile = new MirroredFile(disk, FileNames.METADATA);
@@ -63,7 +73,7 @@ public final class SegmentStore implements BlobStore {
         metadata = recoveredMetadata;
         MirroredFile checkpointFile = new MirroredFile(disk, FileNames.CHECKPOINT);
         byte[] checkpointBytes = checkpointFile.load();
-        Checkpoint checkpoint = checkpointBytes == null ? null : Checkpoint.CODEC.decode(checkpointBytes);
+        Checkpoint checkpoint = checkpointBytes == null ? null : Checkpoint.decode(checkpointBytes);
         Recovery.Result recovered = new Recovery(disk, options, identity, checkpoint).recoverFiles(fileNames);
 
         index = recovered.index();
@@ -71,14 +81,21 @@ public final class SegmentStore implements BlobStore {
         DiskTasks tasks = new DiskTasks(loop, () -> space.setFileSystemFreeBytes(0));
         RecordFormat format = new RecordFormat(identity.secret());
         context = new StoreContext(disk, loop, executors, options, format, index, recovered.segments(), space, tasks);
-        scrubber = new Scrubber(context, checkpoint == null ? 0 : checkpoint.scrubPartition());
         // The checkpoint starts as unsaved: one mirror may be old, and nothing may depend on the other alone.
         checkpointSaver = new BackgroundSaver(context, checkpointFile, -1, index::getVersion, this::captureCheckpoint);
+        // Until a registration has reported the lost partitions, the old checkpoint must stay as the evidence of them.
+        checkpointSaver.setSuspended(index.hasLostPartitions());
+        identitySaver = new IdentitySaver(context, storedIdentity);
         metadataSaver = new BackgroundSaver(context, metadataFile, 0, () -> metadataVersion, this::captureMetadata);
         commits = new CommitQueue(context, checkpointSaver, this::reclaimCopy);
         checkpointSaver.setListener(commits::handleCheckpointResult);
+        declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new SegmentHandles(context);
-        reader = new BlobReader(context, handles);
+        verifier = new BlobVerifier(context, handles, declarations);
+        scrubber = new Scrubber(context, verifier, checkpoint == null ? 0 : checkpoint.scrubPartition());
+        reader = new BlobReader(context, handles, verifier);
+        duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
+        lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
         reclaimer.addRemovedCopies(recovered.unlistedFiles());
         uploadBudget = new UploadBudget(2 * options.maxQueuedBytes());
@@ -96,9 +113,13 @@ public final class SegmentStore implements BlobStore {
     static SegmentStore open(
             Disk disk, EventLoop loop, StoreExecutors executors, StoreOptions options, RandomGenerator random)
             throws IOException {
-        SegmentStore store = new SegmentStore(disk, loop, executors, options, random);
-        loop.execute(store::scheduleMaintenance);
-        return store;
+        try {
+            SegmentStore store = new SegmentStore(disk, loop, executors, options, random);
+            loop.execute(store::scheduleMaintenance);
+            return store;
+        } catch (DecodeException e) {
+            throw new IOException("cannot open data directory %s: %s".formatted(disk, e.getMessage()), e);
+        }
     }
 
     /**
@@ -109,7 +130,7 @@ public final class SegmentStore implements BlobStore {
         DiskTasks tasks = context.tasks();
         tasks.drain(() -> commits.awaitWrites(() -> {
             uploadBudget.abortUploads();
-            commits.sealActiveSegment();
+            commits.close();
             handles.evictAll();
             checkpointSaver.requestSave();
             metadataSaver.requestSave();
@@ -139,6 +160,8 @@ public final class SegmentStore implements BlobStore {
     @Override
     public void activate(long incarnation, int partitionBits) {
         index.activate(incarnation, partitionBits, commits.getNextSequence());
+        declarations.recordActivation(incarnation);
+        checkpointSaver.setSuspended(false);
         isActive = true;
         saveCheckpoint();
     }
@@ -146,6 +169,31 @@ public final class SegmentStore implements BlobStore {
     @Override
     public long getLastIncarnation() {
         return index.getLastIncarnation();
+    }
+
+    @Override
+    public void setClusterVersion(int clusterVersion) {
+        identitySaver.raiseFormatVersion(clusterVersion);
+    }
+
+    @Override
+    public HighWaterMark getHighWaterMark() {
+        return identitySaver.getDurableMark();
+    }
+
+    @Override
+    public void raiseHighWaterMark(HighWaterMark mark, Consumer<WriteResult> callback) {
+        identitySaver.raiseMark(mark, callback);
+    }
+
+    @Override
+    public long getExclusiveIncarnation() {
+        return lockRecord.getIncarnation();
+    }
+
+    @Override
+    public void recordExclusiveIncarnation(long incarnation) {
+        lockRecord.saveIncarnation(incarnation);
     }
 
     @Override
@@ -171,10 +219,21 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public void verifyBlob(Digest digest, Consumer<CopyState> callback) {
+        verifier.verifyBlob(digest, state -> {
+            if (state == CopyState.DURABLE) {
+                declarations.awaitExemptions(
+                        result -> callback.accept(result == WriteResult.OK ? getCopyState(digest) : CopyState.PENDING));
+            } else {
+                callback.accept(state == CopyState.ABSENT ? getCopyState(digest) : state);
+            }
+        });
+    }
+
+    @Override
     public void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback) {
         checkWrite(content.getLength(), Limits.CHUNK_BYTES);
-        Write.Append append = new Write.Append(content, context.loop().readWallClockMillis());
-        commits.submitWrite(new Write(digest, content.getLength(), append), callback);
+        duplicateFilter.appendBlob(digest, content, callback);
     }
 
     @Override
@@ -187,7 +246,7 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void awaitWrites(Runnable callback) {
-        commits.awaitWrites(callback);
+        duplicateFilter.awaitWrites(callback);
     }
 
     @Override
@@ -237,11 +296,40 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public void discardDamagedCopy(Digest digest) {
-        if (index.getCopyState(digest) == CopyState.DAMAGED) {
-            reclaimCopy(index.discardCopy(digest));
-            saveCheckpoint();
+    public List<Integer> listDamagedPartitions() {
+        return index.listDamagedPartitions();
+    }
+
+    @Override
+    public List<Integer> listLostPartitions() {
+        return index.listLostPartitions();
+    }
+
+    @Override
+    public void applyLossDeclarations(List<LostDigest> lostDigests) {
+        // Sync may have fetched a new upload before this node's map had the declaration. A verification exempts it.
+        declarations.applyDeclarations(lostDigests, digest -> verifier.verifyBlob(digest, _ -> {}));
+    }
+
+    @Override
+    public boolean isDeclaredLost(Digest digest) {
+        return declarations.isDeclaredLost(digest);
+    }
+
+    @Override
+    public void discardDamagedCopy(Digest digest, Consumer<Boolean> callback) {
+        if (!isDeclaredLost(digest)) {
+            callback.accept(false);
+            return;
         }
+        verifier.verifyBlob(digest, state -> {
+            boolean shouldRemove = state == CopyState.DAMAGED && isDeclaredLost(digest);
+            if (shouldRemove) {
+                reclaimCopy(index.discardCopy(digest));
+                saveCheckpoint();
+            }
+            callback.accept(shouldRemove);
+        });
     }
 
     @Override
@@ -296,8 +384,10 @@ public final class SegmentStore implements BlobStore {
     }
 
     private Supplier<byte[]> captureCheckpoint() {
-        Checkpoint checkpoint = index.createCheckpoint(scrubber.getPartition());
-        return () -> Checkpoint.CODEC.encode(checkpoint);
+        Checkpoint checkpoint = index.createCheckpoint(
+                scrubber.getPartition(), declarations.getAppliedEpoch(), declarations.captureSequences());
+        int formatVersion = identitySaver.getFormatVersion();
+        return () -> checkpoint.encode(formatVersion);
     }
 
     private Supplier<byte[]> captureMetadata() {

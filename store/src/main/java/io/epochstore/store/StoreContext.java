@@ -19,17 +19,34 @@ record StoreContext(
         SegmentTable segments,
         SpaceAccount space,
         DiskTasks tasks) {
+    /** The cause of damage for bytes that were read without an I/O error. */
+    static final String INVALID_RECORD = "checksum or digest mismatch";
+
     private static final Logger LOG = LoggerFactory.getLogger(StoreContext.class);
 
-    /** Records a failed verification. Returns false if the copy was moved or removed meanwhile, which explains it. */
-    boolean reportDamage(Copy copy) {
+    /**
+     * Records that a chunk of {@code copy} is corrupt or unreadable. Returns false if the copy was moved or removed
+     * meanwhile, which explains it.
+     */
+    boolean reportDamage(Copy copy, int chunkIndex, String cause) {
         if (!index.isListed(copy)) {
             return false;
         }
         if (!index.isDamaged(copy)) {
-            LOG.warn("digest={} is damaged in file={} at offset={}", copy.digest(), copy.getFileName(), copy.offset());
-            index.markDamaged(copy);
+            LOG.warn(
+                    "digest={} is damaged in file={} at offset={}: {}",
+                    copy.digest(),
+                    copy.getFileName(),
+                    copy.offset() + RecordFormat.getChunkPosition(chunkIndex),
+                    cause);
         }
+        index.markDamaged(copy, chunkIndex);
         return true;
+    }
+
+    /** Records that a damaged copy has passed a verification. */
+    void clearDamage(Copy copy) {
+        LOG.info("digest={} is intact again in file={}", copy.digest(), copy.getFileName());
+        index.clearDamage(copy);
     }
 }

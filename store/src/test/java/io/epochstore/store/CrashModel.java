@@ -170,7 +170,12 @@ final class CrashModel {
         if (isDamageAllowed && random.nextBoolean()) {
             damageFile();
         }
-        fixture.restart();
+        fixture.reopen();
+        if (!isDamageAllowed) {
+            assertThat(fixture.store.listLostPartitions()).isEmpty();
+            assertThat(fixture.store.listDamagedPartitions()).isEmpty();
+        }
+        fixture.activateStore();
         checkRecoveredState();
         fixture.store.setScrubRate(random.nextBoolean() ? 0 : 1 << 20);
     }

@@ -8,6 +8,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.testkit.disk.SimulatedDisk;
@@ -65,7 +66,9 @@ final class DamageTest {
         fixture.disk.flipBit(FIRST_SEGMENT, 8L * SIZE);
         assertThat(fixture.readBlob(blobs.getFirst())).isEqualTo(ReadResult.Miss.DAMAGED);
 
-        blobs.forEach(blob -> fixture.store.discardDamagedCopy(blob.digest()));
+        fixture.store.applyLossDeclarations(
+                blobs.stream().map(blob -> new LostDigest(blob.digest(), 5)).toList());
+        blobs.forEach(blob -> fixture.store.discardDamagedCopy(blob.digest(), _ -> {}));
         fixture.runForSeconds(1);
         fixture.restartAfterPowerLoss();
 
@@ -213,7 +216,7 @@ final class DamageTest {
         } else {
             Arrays.fill(noise, (byte) fixture.random.nextInt(-1, 1));
         }
-        try (DiskFile file = fixture.disk.openFile(name)) {
+        try (DiskFile file = fixture.disk.openOrCreateFile(name)) {
             file.write(fixture.random.nextLong(fixture.random.nextBoolean() ? 16 : file.getSize()), noise);
         }
     }

@@ -9,6 +9,7 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.Payload;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.MirroredFile;
 import io.epochstore.testkit.disk.SimulatedDisk;
@@ -208,7 +209,8 @@ final class SegmentStoreTest {
         assertThat(blobs).allMatch(fixture::isReadable);
         fixture.runForSeconds(1);
 
-        assertThat(fixture.disk.getOpenFileCount()).isLessThanOrEqualTo(fixture.options.maxOpenSegments() + 1);
+        // The active segment and the commit range are open for writing.
+        assertThat(fixture.disk.getOpenFileCount()).isLessThanOrEqualTo(fixture.options.maxOpenSegments() + 2);
         fixture.<Boolean>awaitResult(callback -> fixture.store.close(() -> callback.accept(true)));
         assertThat(fixture.disk.getOpenFileCount()).isZero();
     }
@@ -222,7 +224,7 @@ final class SegmentStoreTest {
         assertThatThrownBy(fixture::reopen).hasMessageContaining(new UUID(7, 7).toString());
 
         new MirroredFile(fixture.disk, FileNames.IDENTITY).save(new byte[] {9});
-        assertThatThrownBy(fixture::reopen).hasMessageContaining("formatVersion=9");
+        assertThatThrownBy(fixture::reopen).hasMessageContainingAll("version=9", ProcessVersion.CURRENT.toString());
     }
 
     private BlobStore.Upload beginHalfUpload(TestBlob blob) {

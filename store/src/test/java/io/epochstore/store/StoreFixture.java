@@ -60,6 +60,10 @@ final class StoreFixture {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        activateStore();
+    }
+
+    void activateStore() {
         store.activate(++incarnation, PARTITION_BITS);
     }
 
@@ -137,7 +141,7 @@ final class StoreFixture {
     }
 
     void truncateFile(String name, long size) throws IOException {
-        try (DiskFile file = disk.openFile(name)) {
+        try (DiskFile file = disk.openOrCreateFile(name)) {
             file.truncate(size);
             file.sync();
         }

@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.DiskFullException;
 import io.epochstore.core.process.CFunction;
 import java.io.IOException;
@@ -31,17 +32,8 @@ enum LibC {
     private static final int EMFILE = 24;
     private static final int ENOSPC = 28;
     private static final int EDQUOT = 122;
-    private static final Map<Integer, String> ERROR_TEXTS = Map.of(
-            5,
-            "input/output error",
-            13,
-            "permission denied",
-            ENFILE,
-            PortableFile.NO_DESCRIPTOR_TEXT + " in system",
-            EMFILE,
-            PortableFile.NO_DESCRIPTOR_TEXT,
-            30,
-            "read-only file system");
+    private static final Map<Integer, String> ERROR_TEXTS =
+            Map.of(5, "input/output error", 13, "permission denied", 30, "read-only file system");
 
     @SuppressWarnings("ImmutableEnumChecker") // It has only final fields, and never writes to its address.
     private final CFunction function;
@@ -73,6 +65,7 @@ enum LibC {
         throw switch (-result) {
             case ENOENT -> new NoSuchFileException(path.toString());
             case ENOSPC, EDQUOT -> new DiskFullException(prefix + " (no space left)");
+            case ENFILE, EMFILE -> new DescriptorLimitException(prefix + " (too many open files)");
             default -> new IOException(prefix + " (" + ERROR_TEXTS.getOrDefault(-result, "see errno(3)") + ")");
         };
     }

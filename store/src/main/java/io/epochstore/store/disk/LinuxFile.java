@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
 final class LinuxFile implements DiskFile {
-    private static final int O_RDWR_CLOEXEC = 0x2 | 0x80000;
+    private static final int O_RDONLY_CLOEXEC = 0x80000;
+    private static final int O_RDWR_CLOEXEC = 0x2 | O_RDONLY_CLOEXEC;
     private static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
     private static final int RWF_NOWAIT = 0x8;
     private static final int FADV_RANDOM = 1;
@@ -104,11 +105,12 @@ final class LinuxFile implements DiskFile {
     /** The same file for {@code sendfile}, opened for the first range. */
     private volatile @Nullable SharedChannel sharedChannel;
 
-    LinuxFile(Path path) throws IOException {
+    LinuxFile(Path path, boolean isWritable) throws IOException {
         this.path = path;
+        int flags = isWritable ? O_RDWR_CLOEXEC : O_RDONLY_CLOEXEC;
         try (Arena arena = Arena.ofConfined()) {
             descriptor =
-                    callChecked(LibC.OPEN, arena.allocateFrom(path.toString()).address(), O_RDWR_CLOEXEC, 0, 0);
+                    callChecked(LibC.OPEN, arena.allocateFrom(path.toString()).address(), flags, 0, 0);
         }
         // Every read asks for exactly what it needs, so readahead would only load other blobs.
         LibC.POSIX_FADVISE.call(descriptor, 0, 0, FADV_RANDOM, 0);

@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.FileNames;
@@ -7,14 +8,17 @@ import io.epochstore.store.format.MirroredFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +34,8 @@ public final class LocalDisk implements Disk, Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
     private static final long DESCRIPTOR_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final int MAX_LOCK_RECORD_BYTES = 512;
 
     /** Closing any channel of a file drops the process's lock on it, so a second attempt must not open one. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -64,19 +70,14 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        Path path = directory.resolve(name);
-        return isNative ? new LinuxFile(path) : new PortableFile(path);
+        return openExistingFile(name, false);
     }
 
     @Override
     public DiskFile openOrCreateFile(String name) throws IOException {
         return awaitDescriptor(() -> {
-            try {
-                openChannel(name).close();
-            } catch (IOException e) {
-                throw PortableFile.classifyFailure(e);
-            }
-            return openFile(name);
+            openChannel(name).close();
+            return openExistingFile(name, true);
         });
     }
 
@@ -96,7 +97,7 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public void syncDirectory() throws IOException {
-        try (FileChannel channel = awaitDescriptor(() -> FileChannel.open(directory))) {
+        try (FileChannel channel = awaitDescriptor(() -> PortableFile.openChannel(directory))) {
             channel.force(true);
         }
     }
@@ -104,6 +105,33 @@ public final class LocalDisk implements Disk, Closeable {
     @Override
     public long getFreeBytes() throws IOException {
         return fileStore.getUsableSpace();
+    }
+
+    /** Returns a random value on a system without a boot ID, so that no other process gets the same. */
+    @Override
+    public String getLockId() {
+        try {
+            Path lockFile = directory.resolve(FileNames.LOCK);
+            return "boot_id=%s device=%s inode=%s"
+                    .formatted(
+                            Files.readString(BOOT_ID_FILE).strip(),
+                            Files.getAttribute(lockFile, "unix:dev"),
+                            Files.getAttribute(lockFile, "unix:ino"));
+        } catch (IOException e) {
+            return UUID.randomUUID().toString();
+        }
+    }
+
+    @Override
+    public byte[] loadLockRecord() throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(MAX_LOCK_RECORD_BYTES);
+        lockChannel.read(buffer, 0);
+        return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    @Override
+    public void saveLockRecord(byte[] record) throws IOException {
+        lockChannel.truncate(lockChannel.write(ByteBuffer.wrap(record), 0));
     }
 
     @Override
@@ -119,6 +147,11 @@ public final class LocalDisk implements Disk, Closeable {
         return directory.toString();
     }
 
+    private DiskFile openExistingFile(String name, boolean isWritable) throws IOException {
+        Path path = directory.resolve(name);
+        return isNative ? new LinuxFile(path, isWritable) : new PortableFile(path, isWritable);
+    }
+
     /**
      * Repeats {@code opener} while the process has no free file descriptor. A failed modification would fail the store for
      * good, whereas a waiting one is a stall, which ends by itself.
@@ -127,10 +160,7 @@ public final class LocalDisk implements Disk, Closeable {
         for (int attempt = 0; ; attempt++) {
             try {
                 return opener.open();
-            } catch (IOException e) {
-                if (!String.valueOf(e.getMessage()).contains(PortableFile.NO_DESCRIPTOR_TEXT)) {
-                    throw e;
-                }
+            } catch (DescriptorLimitException e) {
                 if (attempt == 0) {
                     LOG.warn("a write waits for a file descriptor; raise the limit of open files: {}", e.getMessage());
                 }
@@ -171,7 +201,8 @@ public final class LocalDisk implements Disk, Closeable {
     }
 
     private FileChannel openChannel(String name) throws IOException {
-        return FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        return PortableFile.openChannel(
+                directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     /** Syncs the parent of each new directory, or a power loss could take the whole store with it. */

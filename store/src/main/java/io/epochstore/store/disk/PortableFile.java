@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.disk.DiskFullException;
 import java.io.EOFException;
@@ -12,23 +13,29 @@ import java.util.Arrays;
 
 /** A file for systems other than Linux. Every read goes to the read pool, and only compaction reclaims space. */
 final class PortableFile implements DiskFile {
-    /** How the C library, and so the JDK, describes {@code EMFILE} and {@code ENFILE}. */
-    static final String NO_DESCRIPTOR_TEXT = "Too many open files";
-
     private final Path path;
     private final FileChannel channel;
 
-    PortableFile(Path path) throws IOException {
+    PortableFile(Path path, boolean isWritable) throws IOException {
         this.path = path;
-        channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        channel = isWritable ? openChannel(path, StandardOpenOption.READ, StandardOpenOption.WRITE) : openChannel(path);
     }
 
-    /** The JDK reports a full disk only in the message. */
+    static FileChannel openChannel(Path path, StandardOpenOption... options) throws IOException {
+        try {
+            return FileChannel.open(path, options);
+        } catch (IOException e) {
+            throw classifyFailure(e);
+        }
+    }
+
+    /** The JDK reports a full disk, and the limit of file descriptors, only in the message. */
     static IOException classifyFailure(IOException failure) {
         String message = String.valueOf(failure.getMessage());
-        return message.contains("No space left") || message.contains("quota exceeded")
-                ? new DiskFullException(message)
-                : failure;
+        if (message.contains("No space left") || message.contains("quota exceeded")) {
+            return new DiskFullException(message);
+        }
+        return message.contains("Too many open files") ? new DescriptorLimitException(message) : failure;
     }
 
     @Override

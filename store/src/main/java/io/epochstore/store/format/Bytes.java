@@ -37,15 +37,11 @@ public final class Bytes {
         return new Digest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
     }
 
-    /** Returns the file's content, or an empty array if it is unreadable or too large. */
+    /** Returns the file's content, or an empty array if it is too large. */
     static byte[] readWholeFile(DiskFile file) throws IOException {
         long size = file.getSize();
         byte[] bytes = new byte[size > MAX_FILE_BYTES ? 0 : (int) size];
-        try {
-            file.read(0, bytes);
-            return bytes;
-        } catch (IOException e) {
-            return new byte[0];
-        }
+        file.read(0, bytes);
+        return bytes;
     }
 }

@@ -1,8 +1,12 @@
 package io.epochstore.store.format;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.LogPosition;
-import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Since;
+import io.epochstore.core.codec.VersionedCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,17 +18,24 @@ import java.util.TreeMap;
  * @param sequenceLimit above the sequence of every blob that had been listed
  * @param incarnations the incarnation of the log positions from each sequence onward
  * @param scrubPartition where the scrub continues
+ * @param declarationEpoch the declarations of lost digests up to this epoch have been applied
+ * @param declaredSequences the sequence of each copy to which such a declaration applies
  */
 public record Checkpoint(
         int partitionBits,
         long sequenceLimit,
         NavigableMap<Long, Long> incarnations,
         int scrubPartition,
-        List<Partition> partitions) {
+        List<Partition> partitions,
+        @Since(2) long declarationEpoch,
+        @Since(2) NavigableMap<Digest, Long> declaredSequences) {
     /** Stands for the incarnation of the next activation. */
     public static final long NEXT_INCARNATION = -1;
 
-    public static final Codec<Checkpoint> CODEC = Codecs.derive(Checkpoint.class);
+    private static final VersionedCodec<Checkpoint> CODEC = new VersionedCodec<>("checkpoint", Checkpoint.class);
+
+    /** Precedes the version. Version 1 has neither, and begins with {@code partitionBits}, which is never this value. */
+    private static final byte VERSION_MARKER = (byte) 0xff;
 
     /**
      * The state of one partition.
@@ -45,6 +56,20 @@ public record Checkpoint(
             List<Long> damagedSequences) {}
 
     public static Checkpoint createEmpty() {
-        return new Checkpoint(0, 1, new TreeMap<>(), 0, List.of());
+        return new Checkpoint(0, 1, new TreeMap<>(), 0, List.of(), 0, new TreeMap<>());
+    }
+
+    public static Checkpoint decode(byte[] bytes) {
+        return bytes.length > 0 && bytes[0] == VERSION_MARKER
+                ? CODEC.decode(Arrays.copyOfRange(bytes, 1, bytes.length))
+                : Codecs.derive(Checkpoint.class, 1).decode(bytes);
+    }
+
+    public byte[] encode(int clusterVersion) {
+        byte[] value = CODEC.encode(this, clusterVersion);
+        return ByteBuffer.allocate(1 + value.length)
+                .put(VERSION_MARKER)
+                .put(value)
+                .array();
     }
 }

@@ -13,6 +13,7 @@ public final class FileNames {
     public static final String IDENTITY = "identity";
     public static final String CHECKPOINT = "checkpoint";
     public static final String METADATA = "metadata";
+    public static final String COMMIT_RANGE = "commit-range";
 
     private static final String STAGED_SUFFIX = ".staged";
     private static final Pattern SEGMENT_OR_SUMMARY = Pattern.compile("([0-9a-f]{7})\\.(?:segment|summary)");

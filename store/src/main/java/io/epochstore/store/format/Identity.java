@@ -1,48 +1,72 @@
 package io.epochstore.store.format;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Since;
+import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFullException;
+import io.epochstore.core.message.HighWaterMark;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a data directory is given when it is formatted.
  *
  * @param secret keys the record headers and the index's hash function, and never leaves the directory
+ * @param highWaterMark the ledger's mark, or null before the first. It is stored here so that it cannot be lost while the
+ *     store ID remains
  */
-public record Identity(UUID clusterId, String nodeName, UUID storeId, long secret) {
-    /** The version of every file format in the directory. It is the first byte of the identity. */
-    public static final byte FORMAT_VERSION = 1;
+public record Identity(
+        UUID clusterId,
+        String nodeName,
+        UUID storeId,
+        long secret,
+        @Since(2) @Nullable HighWaterMark highWaterMark) {
+    /**
+     * An identity and the file that holds it.
+     *
+     * @param formatVersion the version of the directory, which is the first byte of the identity
+     */
+    public record Stored(Identity identity, int formatVersion, MirroredFile file) {}
 
-    private static final Codec<Identity> CODEC = Codecs.derive(Identity.class);
+    private static final VersionedCodec<Identity> CODEC = new VersionedCodec<>("identity", Identity.class);
 
-    /** Returns the identity in {@code disk}, which must match this one's cluster and node, or formats an empty disk. */
-    public Identity loadOrFormat(Disk disk, List<String> fileNames) throws IOException {
+    /**
+     * Returns the identity in {@code disk}, which must match this one's cluster and node, or formats an empty disk. It raises
+     * the directory's version to the lowest that this build writes, so that an older build refuses the directory.
+     */
+    public Stored loadOrFormat(Disk disk, List<String> fileNames) throws IOException {
         MirroredFile file = new MirroredFile(disk, FileNames.IDENTITY);
         byte[] stored = file.load();
         if (stored == null) {
             checkEmpty(disk, file, fileNames);
         }
-        Identity identity = stored == null ? this : decode(stored);
+        Identity identity = stored == null ? this : CODEC.decode(stored);
         if (!identity.clusterId.equals(clusterId) || !identity.nodeName.equals(nodeName)) {
             throw new IOException("data directory %s belongs to node=%s of clusterId=%s, not to node=%s of clusterId=%s"
                     .formatted(disk, identity.nodeName, identity.clusterId, nodeName, clusterId));
         }
+        int storedVersion = stored == null ? 0 : Byte.toUnsignedInt(stored[0]);
+        int formatVersion = VersionedCodec.selectVersion(storedVersion);
         try {
-            if (!file.isMirrored()) {
-                file.save(identity.encode());
+            if (!file.isMirrored() || formatVersion != storedVersion) {
+                file.save(identity.encode(formatVersion));
             }
         } catch (DiskFullException e) {
-            if (stored == null) {
+            if (formatVersion != storedVersion) {
                 throw e;
             }
         }
-        return identity;
+        return new Stored(identity, formatVersion, file);
+    }
+
+    public Identity withHighWaterMark(HighWaterMark mark) {
+        return new Identity(clusterId, nodeName, storeId, secret, mark);
+    }
+
+    public byte[] encode(int clusterVersion) {
+        return CODEC.encode(this, clusterVersion);
     }
 
     /** Accepts only an empty directory, or the remains of an interrupted format. */
@@ -54,23 +78,6 @@ public record Identity(UUID clusterId, String nodeName, UUID storeId, long secre
                                 .formatted(disk, name));
             }
         }
-    }
-
-    private byte[] encode() {
-        byte[] fields = CODEC.encode(this);
-        return ByteBuffer.allocate(1 + fields.length)
-                .put(FORMAT_VERSION)
-                .put(fields)
-                .array();
-    }
-
-    private static Identity decode(byte[] bytes) throws IOException {
-        int version = bytes.length == 0 ? 0 : bytes[0];
-        if (version != FORMAT_VERSION) {
-            throw new IOException("data directory has formatVersion=%d, but this program reads formatVersion=%d"
-                    .formatted(version, FORMAT_VERSION));
-        }
-        return CODEC.decode(Arrays.copyOfRange(bytes, 1, bytes.length));
     }
 
     @Override

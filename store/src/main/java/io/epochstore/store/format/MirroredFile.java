@@ -6,7 +6,9 @@ import io.epochstore.core.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +42,23 @@ public final class MirroredFile {
         return name + "." + mirror;
     }
 
-    /** Returns the newest intact value, which is then durable, or null if there is none. Precedes the first save. */
+    /**
+     * Returns the newest intact value, which is then durable, or null if there is none. Precedes the first save.
+     *
+     * @throws IOException if only an unreadable file can hold the value, which a save would then overwrite
+     */
     public byte @Nullable [] load() throws IOException {
-        Version first = readMirror(0);
-        Version second = readMirror(1);
+        List<IOException> readFailures = new ArrayList<>();
+        Version first = readMirror(0, readFailures);
+        Version second = readMirror(1, readFailures);
         boolean isSecondNewer = second != null && (first == null || second.generation() > first.generation());
         Version newest = isSecondNewer ? second : first;
         if (newest == null) {
+            if (!readFailures.isEmpty()) {
+                IOException cause = readFailures.getFirst();
+                throw new IOException(
+                        "data directory %s has no readable %s: %s".formatted(disk, name, cause.getMessage()), cause);
+            }
             return null;
         }
         nextMirror = isSecondNewer ? 0 : 1;
@@ -94,12 +106,17 @@ public final class MirroredFile {
         }
     }
 
-    private @Nullable Version readMirror(int mirror) throws IOException {
+    private @Nullable Version readMirror(int mirror, List<IOException> readFailures) throws IOException {
         byte[] bytes;
         try (DiskFile file = disk.openFile(getFileName(mirror))) {
             file.sync();
             file.evictCache();
-            bytes = Bytes.readWholeFile(file);
+            try {
+                bytes = Bytes.readWholeFile(file);
+            } catch (IOException e) {
+                readFailures.add(e);
+                return null;
+            }
         } catch (NoSuchFileException e) {
             return null;
         }

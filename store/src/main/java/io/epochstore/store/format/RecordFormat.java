@@ -73,30 +73,19 @@ public final class RecordFormat {
                 Copy.NO_SEGMENT, getChunkPosition(chunkIndex), digest, chunkIndex, content, writeTimeMillis);
     }
 
-    /** Reads one chunk of {@code copy}; a blob in a segment has only chunk 0. Returns null if it is damaged. */
-    public @Nullable Content readChunk(DiskFile file, Copy copy, int chunkIndex) {
+    /** Reads one chunk of {@code copy}; a blob in a segment has only chunk 0. Returns null if it is corrupt. */
+    public @Nullable Content readChunk(DiskFile file, Copy copy, int chunkIndex) throws IOException {
         byte[] header = new byte[HEADER_BYTES];
         byte[] content = new byte[getChunkLength(copy.size(), chunkIndex)];
-        try {
-            file.read(copy.offset() + getChunkPosition(chunkIndex), header, content);
-        } catch (IOException e) {
-            return null;
-        }
+        file.read(copy.offset() + getChunkPosition(chunkIndex), header, content);
         return verifyChunk(copy, chunkIndex, header, content);
     }
 
     /** As {@link #readChunk}, into a buffer. */
-    public @Nullable Payload readChunkToBuffer(DiskFile file, Copy copy, int chunkIndex) {
+    public @Nullable Payload readChunkToBuffer(DiskFile file, Copy copy, int chunkIndex) throws IOException {
         byte[] headerBytes = new byte[HEADER_BYTES];
-        Payload content;
-        try {
-            content = new Payload(List.of(file.readToBuffer(
-                    copy.offset() + getChunkPosition(chunkIndex),
-                    headerBytes,
-                    getChunkLength(copy.size(), chunkIndex))));
-        } catch (IOException e) {
-            return null;
-        }
+        Payload content = new Payload(List.of(file.readToBuffer(
+                copy.offset() + getChunkPosition(chunkIndex), headerBytes, getChunkLength(copy.size(), chunkIndex))));
         Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
         if (header == null || header.contentChecksum() != content.computeChecksum()) {
             content.release();

@@ -3,32 +3,48 @@ package io.epochstore.store.format;
 import io.epochstore.core.Limits;
 import io.epochstore.core.disk.DiskFile;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
-/** Finds the intact records of a segment, and continues past torn, damaged, unreadable and punched ranges. */
+/** Finds the records of a segment, and continues past torn, damaged, unreadable and punched ranges. */
 public final class SegmentScanner {
+    /**
+     * What a scan found.
+     *
+     * @param summary every record that has a valid header
+     * @param corruptCopies those whose content is truncated or fails its checksum
+     * @param unreadableCopies those whose content cannot be read
+     * @param isComplete whether every page was read. If not, the segment may have further records
+     */
+    public record Result(
+            SegmentSummary summary, List<Copy> corruptCopies, List<Copy> unreadableCopies, boolean isComplete) {}
+
     private static final int WINDOW_BYTES = 4 * Limits.CHUNK_BYTES;
     private static final int PAGE_BYTES = 4096;
 
-    /** More suggests a failing controller, whose data must not be written off, and then reclaimed, as lost. */
+    /** More suggests a failing controller, whose data should not be reported as lost. */
     private static final int MAX_UNREADABLE_PAGE_COUNT = 64;
 
     private final DiskFile file;
     private final long size;
+    private final BitSet unreadablePages = new BitSet();
     private byte[] window = new byte[0];
     private long windowStart;
-    private int unreadablePageCount;
 
     private SegmentScanner(DiskFile file) throws IOException {
         this.file = file;
         this.size = file.getSize();
     }
 
-    public static SegmentSummary scanSegment(DiskFile file, int segmentId, RecordFormat format) throws IOException {
+    public static Result scanSegment(DiskFile file, int segmentId, RecordFormat format) throws IOException {
         return new SegmentScanner(file).scanRecords(segmentId, format);
     }
 
-    private SegmentSummary scanRecords(int segmentId, RecordFormat format) throws IOException {
+    private Result scanRecords(int segmentId, RecordFormat format) throws IOException {
         SegmentSummary summary = new SegmentSummary(segmentId, 0);
+        List<Copy> corruptCopies = new ArrayList<>();
+        List<Copy> unreadableCopies = new ArrayList<>();
         long position = 0;
         while (position + RecordFormat.HEADER_BYTES <= size) {
             int headerOffset = loadRange(position, RecordFormat.HEADER_BYTES);
@@ -38,15 +54,23 @@ public final class SegmentScanner {
                 continue;
             }
             Copy copy = new Copy(header.digest(), header.sequence(), header.length(), segmentId, (int) position);
-            if (copy.getEndOffset() <= size) {
-                int contentOffset = loadRange(position + RecordFormat.HEADER_BYTES, header.length());
-                if (header.isContentIntact(window, contentOffset)) {
-                    summary.addCopy(copy);
-                }
+            summary.addCopy(copy);
+            if (copy.getEndOffset() > size || !isContentIntact(header, position)) {
+                (hasUnreadablePage(copy) ? unreadableCopies : corruptCopies).add(copy);
             }
             position = copy.getEndOffset();
         }
-        return summary;
+        return new Result(summary, corruptCopies, unreadableCopies, unreadablePages.isEmpty());
+    }
+
+    private boolean isContentIntact(RecordFormat.Header header, long headerPosition) throws IOException {
+        int contentOffset = loadRange(headerPosition + RecordFormat.HEADER_BYTES, header.length());
+        return header.isContentIntact(window, contentOffset);
+    }
+
+    private boolean hasUnreadablePage(Copy copy) {
+        int page = unreadablePages.nextSetBit(copy.offset() / PAGE_BYTES);
+        return page >= 0 && (long) page * PAGE_BYTES < copy.getEndOffset();
     }
 
     /** Makes the window cover a range at or after its start, and returns the range's offset in it. */
@@ -69,11 +93,18 @@ public final class SegmentScanner {
             byte[] page = new byte[Math.min(pageRemainder, bytes.length - offset)];
             if (tryRead(position + offset, page)) {
                 System.arraycopy(page, 0, bytes, offset, page.length);
-            } else if (++unreadablePageCount > Math.min(MAX_UNREADABLE_PAGE_COUNT, size / PAGE_BYTES / 2)) {
-                throw new IOException(
-                        "cannot read %d pages of a segment of size=%d".formatted(unreadablePageCount, size));
+            } else {
+                recordUnreadablePage(position + offset);
             }
             offset += page.length;
+        }
+    }
+
+    private void recordUnreadablePage(long position) throws IOException {
+        unreadablePages.set((int) (position / PAGE_BYTES));
+        int pageCount = unreadablePages.cardinality();
+        if (pageCount > Math.clamp(size / PAGE_BYTES / 2, 1, MAX_UNREADABLE_PAGE_COUNT)) {
+            throw new IOException("cannot read %d pages of a segment of size=%d".formatted(pageCount, size));
         }
     }
 

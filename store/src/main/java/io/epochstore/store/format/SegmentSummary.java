@@ -5,7 +5,6 @@ import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +31,12 @@ public final class SegmentSummary {
         this.holeBytes = holeBytes;
     }
 
-    /** Returns the stored summary, or null if it is missing or damaged. */
-    public static @Nullable SegmentSummary load(Disk disk, int segmentId) throws IOException {
+    /** Returns the stored summary, or null if it is missing, unreadable or corrupt. */
+    public static @Nullable SegmentSummary load(Disk disk, int segmentId) {
         byte[] bytes;
         try (DiskFile file = disk.openFile(FileNames.formatSummary(segmentId))) {
             bytes = Bytes.readWholeFile(file);
-        } catch (NoSuchFileException e) {
+        } catch (IOException e) {
             return null;
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
@@ -77,6 +76,11 @@ public final class SegmentSummary {
 
     public int getCopyCount() {
         return copyCount;
+    }
+
+    /** Returns the position after the last record. */
+    public long getEndOffset() {
+        return copyCount == 0 ? 0 : getCopy(copyCount - 1).getEndOffset();
     }
 
     public void addCopy(Copy copy) {

@@ -8,6 +8,7 @@ import io.epochstore.store.CopyState;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,11 +28,12 @@ public final class BlobIndex {
     /** The same objects as in {@link #partitionsById}, for iteration. */
     private final NavigableMap<Integer, Partition> partitions = new TreeMap<>();
 
+    private final BitSet lostPartitions = new BitSet();
     private @Nullable Partition[] partitionsById;
     private int partitionBits;
     private long sequenceLimit;
     private long version;
-    private long activationVersion;
+    private long writeBarrierVersion;
     private long removalVersion;
     private long removalCount;
 
@@ -59,7 +61,14 @@ public final class BlobIndex {
                 partition.minIncarnation = incarnation;
             }
         }
-        activationVersion = ++version;
+        lostPartitions.clear();
+        raiseWriteBarrier();
+    }
+
+    /** Makes all later writes wait for the next checkpoint, and returns its version. */
+    public long raiseWriteBarrier() {
+        writeBarrierVersion = ++version;
+        return version;
     }
 
     public long getLastIncarnation() {
@@ -105,12 +114,14 @@ public final class BlobIndex {
         return log != null && log.isFull();
     }
 
-    /** Lists a durable copy whose sequence is the highest so far, and returns the damaged one that it replaces. */
+    /** Lists a durable copy whose sequence is the highest so far, and returns the one that it replaces. */
     public @Nullable Copy addCopy(Copy copy) {
         sequenceLimit = Math.max(sequenceLimit, copy.sequence() + 1);
         Copy replaced = getOrCreatePartition(getPartitionId(copy.digest())).addCopy(copy);
+        // The next checkpoint lets recovery notice if the copy is missing.
+        version++;
         if (replaced != null) {
-            removalVersion = ++version;
+            removalVersion = version;
         }
         return replaced;
     }
@@ -121,12 +132,24 @@ public final class BlobIndex {
         log.relocate(log.findIndex(relocated.digest()), relocated);
     }
 
-    /** Marks a copy that {@link #isListed}. */
-    public void markDamaged(Copy copy) {
-        PartitionLog log = getOrCreatePartition(getPartitionId(copy.digest())).log;
-        log.setDamaged(log.findIndex(copy.digest()), true);
+    /** Marks a copy that {@link #isListed}, in which the read of {@code chunkIndex} has failed. */
+    public void markDamaged(Copy copy, int chunkIndex) {
+        if (!isDamaged(copy)) {
+            version++;
+            removalCount++;
+        }
+        getOrCreatePartition(getPartitionId(copy.digest())).markDamaged(copy, chunkIndex);
+    }
+
+    /** Reverts {@link #markDamaged}. */
+    public void clearDamage(Copy copy) {
+        getOrCreatePartition(getPartitionId(copy.digest())).clearDamage(copy);
         version++;
-        removalCount++;
+    }
+
+    /** Returns the chunk of a damaged copy that failed last, or 0 if that is unknown. */
+    public int getDamagedChunkIndex(Copy copy) {
+        return getOrCreatePartition(getPartitionId(copy.digest())).getDamagedChunkIndex(copy);
     }
 
     /** Removes a listed copy, and the cursors that may have passed it. */
@@ -214,6 +237,23 @@ public final class BlobIndex {
         return copies;
     }
 
+    /** Lists nothing while the number of partitions is unknown. */
+    public List<Integer> listDamagedPartitions() {
+        return partitions.values().stream()
+                .filter(partition -> partitionBits > 0 && partition.log.getDamagedCount() > 0)
+                .map(Partition::getId)
+                .toList();
+    }
+
+    /** Returns the partitions in which recovery lacked records, until the next activation. */
+    public List<Integer> listLostPartitions() {
+        return lostPartitions.stream().boxed().toList();
+    }
+
+    public boolean hasLostPartitions() {
+        return !lostPartitions.isEmpty();
+    }
+
     /** Sums over all partitions. */
     public record Totals(long blobCount, long byteCount, long damagedCount) {}
 
@@ -247,17 +287,24 @@ public final class BlobIndex {
         return removalVersion;
     }
 
-    /** Returns the version that must be durable before {@code digest} is written: the last activation and release. */
+    /** Returns the version that must be durable before {@code digest} is written: the last barrier and release. */
     public long getWriteBarrierVersion(Digest digest) {
         Partition partition = findPartition(getPartitionId(digest));
-        return Math.max(activationVersion, partition == null ? 0 : partition.releaseVersion);
+        return Math.max(writeBarrierVersion, partition == null ? 0 : partition.releaseVersion);
     }
 
-    public Checkpoint createCheckpoint(int scrubPartition) {
-        List<Checkpoint.Partition> states = partitions.values().stream()
-                .map(partition -> partition.createCheckpoint(sequenceLimit))
-                .toList();
-        return new Checkpoint(partitionBits, sequenceLimit, new TreeMap<>(incarnations), scrubPartition, states);
+    public Checkpoint createCheckpoint(
+            int scrubPartition, long declarationEpoch, NavigableMap<Digest, Long> declaredSequences) {
+        List<Checkpoint.Partition> states =
+                partitions.values().stream().map(Partition::createCheckpoint).toList();
+        return new Checkpoint(
+                partitionBits,
+                sequenceLimit,
+                new TreeMap<>(incarnations),
+                scrubPartition,
+                states,
+                declarationEpoch,
+                declaredSequences);
     }
 
     int getPartitionId(Digest digest) {
@@ -271,6 +318,10 @@ public final class BlobIndex {
     void putPartition(Partition partition) {
         partitions.put(partition.id, partition);
         partitionsById[partition.id] = partition;
+    }
+
+    void markPartitionsLost(int fromId, int toId) {
+        lostPartitions.set(fromId, toId);
     }
 
     void raiseSequenceLimit(long limit) {
@@ -290,7 +341,7 @@ public final class BlobIndex {
             if (copy != null) {
                 addCopy(copy);
                 if (whole.log.isDamaged(index)) {
-                    markDamaged(copy);
+                    markDamaged(copy, 0);
                 }
             }
         }

@@ -1,8 +1,10 @@
 package io.epochstore.store.index;
 
 import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.Copy;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,24 +21,62 @@ import org.slf4j.LoggerFactory;
 
 /** Rebuilds a {@link BlobIndex} from a checkpoint and from the copies that recovery finds, in any order of sequence. */
 public final class IndexBuilder {
+    /** What recovery knows of a copy's bytes. */
+    public enum Condition {
+        /** No fault is known. */
+        PRESENT,
+        /** The copy may have been acknowledged, and is corrupt, truncated or unreadable. */
+        DAMAGED,
+        /** The copy is incomplete, and nothing shows that its write ever completed. */
+        TORN
+    }
+
+    private record BuiltPartition(Partition partition, boolean matchesCheckpoint) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
 
     /** A smaller index is built on the calling thread alone. */
     private static final int MIN_PARALLEL_COPY_COUNT = 200_000;
 
+    /** The most that a cluster can be created with. */
+    private static final int MAX_PARTITION_BITS = 16;
+
     private final PagePool pool = new PagePool();
     private final Checkpoint checkpoint;
     private final BlobIndex index;
-    private final Predicate<Copy> isTruncated;
+    private final Function<Copy, Condition> conditions;
     private final @Nullable EntryArray[] foundByPartition;
-    private long copyCount;
 
-    /** {@code isTruncated} tells whether a copy's record lies beyond the end of its file. */
-    public IndexBuilder(Checkpoint checkpoint, long hashKey, Predicate<Copy> isTruncated) {
+    /** The copies that became durable after the checkpoint. */
+    private final CommitRange recentRange;
+
+    /** The found sequences of {@link #recentRange}, relative to its start. */
+    private final BitSet foundRecentSequences = new BitSet();
+
+    private long copyCount;
+    private long reservedSequenceCount;
+
+    public IndexBuilder(
+            Checkpoint checkpoint, CommitRange commitRange, long hashKey, Function<Copy, Condition> conditions) {
         this.checkpoint = checkpoint;
-        this.isTruncated = isTruncated;
+        this.conditions = conditions;
         index = new BlobIndex(pool, hashKey, checkpoint);
+        index.raiseSequenceLimit(commitRange.endSequence());
         foundByPartition = new EntryArray[1 << checkpoint.partitionBits()];
+        recentRange = new CommitRange(
+                Math.max(commitRange.startSequence(), checkpoint.sequenceLimit()), commitRange.endSequence());
+    }
+
+    /** Marks every partition as lost, since records may be missing whose digests are unknown. */
+    public void reportUnattributedLoss(String cause) {
+        LOG.warn("any partition may lack blobs: {}", cause);
+        int partitionBits = checkpoint.partitionBits() == 0 ? MAX_PARTITION_BITS : checkpoint.partitionBits();
+        index.markPartitionsLost(0, 1 << partitionBits);
+    }
+
+    /** Leaves {@code count} sequences unused after the highest one, since unread records may have them. */
+    public void reserveSequences(long count) {
+        reservedSequenceCount += count;
     }
 
     /** Of two intact copies with one sequence, which compaction leaves behind, the one that is added later wins. */
@@ -50,6 +90,10 @@ public final class IndexBuilder {
         }
         found.add(copy);
         copyCount++;
+        long recentIndex = copy.sequence() - recentRange.startSequence();
+        if (recentIndex >= 0 && recentIndex < Math.min(recentRange.countSequences(), Integer.MAX_VALUE)) {
+            foundRecentSequences.set((int) recentIndex);
+        }
     }
 
     /** Passes each listed copy to {@code listedCopyConsumer}. */
@@ -66,8 +110,13 @@ public final class IndexBuilder {
         List<Checkpoint.Partition> orderedStates = List.copyOf(states.values());
         Stream<Checkpoint.Partition> stream =
                 copyCount >= MIN_PARALLEL_COPY_COUNT ? orderedStates.parallelStream() : orderedStates.stream();
-        for (Partition partition : stream.map(this::buildPartition).toList()) {
+        for (BuiltPartition built : stream.map(this::buildPartition).toList()) {
+            Partition partition = built.partition();
             index.putPartition(partition);
+            if (!built.matchesCheckpoint()) {
+                LOG.warn("partition={} lacks blobs that its checkpoint lists; its sync starts again", partition.id);
+                index.markPartitionsLost(partition.id, partition.id + 1);
+            }
             for (int entryIndex = 0; entryIndex < partition.log.getLength(); entryIndex++) {
                 Copy copy = partition.log.findCopyAt(entryIndex);
                 if (copy != null) {
@@ -75,35 +124,52 @@ public final class IndexBuilder {
                 }
             }
         }
+        long missingCount = recentRange.countSequences() - foundRecentSequences.cardinality();
+        if (missingCount > 0) {
+            reportUnattributedLoss(
+                    "%d records that were written after the checkpoint are missing".formatted(missingCount));
+        }
+        if (reservedSequenceCount > 0) {
+            index.raiseSequenceLimit(index.findUnusedSequence() + reservedSequenceCount);
+        }
         return index;
     }
 
-    private Partition buildPartition(Checkpoint.Partition state) {
+    private BuiltPartition buildPartition(Checkpoint.Partition state) {
         EntryArray found = Objects.requireNonNullElse(foundByPartition[state.partition()], new EntryArray(pool));
         int[] order = orderBySequence(found, state);
         PartitionLog log = index.createLog(order.length);
         Partition partition = new Partition(state.partition(), log, state.releasedBelow(), 0);
         partition.removedSequences.addAll(state.removedSequences());
         Set<Long> damagedSequences = new HashSet<>(state.damagedSequences());
-        boolean hasLostBlob = false;
+        boolean hasFoundDamage = false;
+        long checkpointedHash = 0;
         for (int foundIndex : order) {
             Copy copy = found.get(foundIndex);
+            Condition condition = conditions.apply(copy);
+            if (condition == Condition.TORN) {
+                // A later scan would otherwise take it for damage, since its sequence is then below the limit.
+                partition.removedSequences.add(copy.sequence());
+                continue;
+            }
             partition.addCopy(copy);
-            boolean isLost = isTruncated.test(copy);
-            hasLostBlob |= isLost;
-            if (isLost || (!damagedSequences.isEmpty() && damagedSequences.contains(copy.sequence()))) {
+            hasFoundDamage |= condition == Condition.DAMAGED;
+            if (condition == Condition.DAMAGED
+                    || (!damagedSequences.isEmpty() && damagedSequences.contains(copy.sequence()))) {
                 log.setDamaged(log.getLength() - 1, true);
+            }
+            if (copy.sequence() < checkpoint.sequenceLimit()) {
+                // Not computed at the end, since a later copy may replace one that the checkpoint lists.
+                checkpointedHash = log.getSequenceHash();
             }
         }
         found.free();
-        boolean isUnchanged = log.computeSequenceHash(checkpoint.sequenceLimit()) == state.sequenceHash();
-        partition.minIncarnation = isUnchanged ? state.minIncarnation() : Checkpoint.NEXT_INCARNATION;
-        if (isUnchanged && !hasLostBlob) {
+        boolean matchesCheckpoint = checkpointedHash == state.sequenceHash();
+        partition.minIncarnation = matchesCheckpoint ? state.minIncarnation() : Checkpoint.NEXT_INCARNATION;
+        if (matchesCheckpoint && !hasFoundDamage) {
             partition.cursors.putAll(state.cursors());
-        } else if (!state.cursors().isEmpty()) {
-            LOG.warn("partition={} lacks blobs that its checkpoint lists; its sync starts again", state.partition());
         }
-        return partition;
+        return new BuiltPartition(partition, matchesCheckpoint);
     }
 
     /** Returns an index into {@code found} for each distinct sequence that is not released or removed, ascending. */
@@ -123,7 +189,7 @@ public final class IndexBuilder {
         for (int foundIndex : kept) {
             // The search returns the same rank for every occurrence of a sequence.
             int rank = Arrays.binarySearch(sequences, found.getSequence(foundIndex));
-            if (order[rank] < 0 || !isTruncated.test(found.get(foundIndex))) {
+            if (order[rank] < 0 || conditions.apply(found.get(foundIndex)) == Condition.PRESENT) {
                 order[rank] = foundIndex;
             }
         }

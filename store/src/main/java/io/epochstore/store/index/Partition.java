@@ -5,6 +5,7 @@ import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public final class Partition {
 
     /** Raising it gives every entry a new position, so that peers pull the log from its beginning. */
     long minIncarnation;
+
+    /** By sequence, for the damaged copies in which a chunk other than the first has failed. */
+    private final Map<Long, Integer> damagedChunkIndexes = new TreeMap<>();
 
     Partition(int id, PartitionLog log, long releasedBelow, long releaseVersion) {
         this.id = id;
@@ -51,16 +55,35 @@ public final class Partition {
     }
 
     Copy removeCopy(int index) {
+        boolean isDamaged = log.isDamaged(index);
         Copy copy = log.remove(index);
-        removedSequences.add(copy.sequence());
+        damagedChunkIndexes.remove(copy.sequence());
+        // Duplicate uploads must not grow the checkpoint. Of two files of one blob, recovery takes the later anyway.
+        if (isDamaged || !copy.hasOwnFile()) {
+            removedSequences.add(copy.sequence());
+        }
         return copy;
     }
 
-    Checkpoint.Partition createCheckpoint(long sequenceLimit) {
+    void markDamaged(Copy copy, int chunkIndex) {
+        log.setDamaged(log.findIndex(copy.digest()), true);
+        damagedChunkIndexes.compute(copy.sequence(), (_, _) -> chunkIndex == 0 ? null : chunkIndex);
+    }
+
+    void clearDamage(Copy copy) {
+        log.setDamaged(log.findIndex(copy.digest()), false);
+        damagedChunkIndexes.remove(copy.sequence());
+    }
+
+    int getDamagedChunkIndex(Copy copy) {
+        return damagedChunkIndexes.getOrDefault(copy.sequence(), 0);
+    }
+
+    Checkpoint.Partition createCheckpoint() {
         return new Checkpoint.Partition(
                 id,
                 releasedBelow,
-                log.computeSequenceHash(sequenceLimit),
+                log.getSequenceHash(),
                 minIncarnation,
                 new TreeMap<>(cursors),
                 List.copyOf(removedSequences),

@@ -158,12 +158,8 @@ public final class PartitionLog {
         return byteCount;
     }
 
-    /** Returns an order-independent hash of the listed sequences below {@code sequenceLimit}. */
-    long computeSequenceHash(long sequenceLimit) {
-        long hash = sequenceHash;
-        for (int index = getLength() - 1; index >= 0 && getSequence(index) >= sequenceLimit; index--) {
-            hash -= removedEntries.get(index) ? 0 : Bytes.mixBits(getSequence(index));
-        }
-        return hash;
+    /** Returns an order-independent hash of the listed sequences. */
+    long getSequenceHash() {
+        return sequenceHash;
     }
 }

@@ -7,17 +7,21 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 final class BlobIndexTest {
     private final RandomGenerator random = new SplittableRandom(1);
-    private final BlobIndex index = new IndexBuilder(Checkpoint.createEmpty(), 7, _ -> false).build(_ -> {});
+    private final BlobIndex index = new IndexBuilder(
+                    Checkpoint.createEmpty(), CommitRange.EMPTY, 7, _ -> IndexBuilder.Condition.PRESENT)
+            .build(_ -> {});
 
     @Test
     void findsEveryCopyThroughGrowthInAtMost64BytesEach() {
@@ -45,7 +49,11 @@ final class BlobIndexTest {
             copies.add(new Copy(createDigest(), sequence, 10, 1, sequence));
             index.addCopy(copies.getLast());
         }
-        IndexBuilder builder = new IndexBuilder(index.createCheckpoint(0), 7, _ -> false);
+        IndexBuilder builder = new IndexBuilder(
+                index.createCheckpoint(0, 0, new TreeMap<>()),
+                CommitRange.EMPTY,
+                7,
+                _ -> IndexBuilder.Condition.PRESENT);
         Collections.shuffle(copies, random);
 
         copies.forEach(builder::addCopy);

@@ -1,5 +1,6 @@
 package io.epochstore.testkit.disk;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -17,8 +18,28 @@ final class FileContent {
         return size - holes.cardinality();
     }
 
+    ByteBuffer viewBytes() {
+        return ByteBuffer.wrap(bytes, 0, size).asReadOnlyBuffer();
+    }
+
     void read(int position, byte[] target) {
         System.arraycopy(bytes, position, target, 0, target.length);
+    }
+
+    /** Returns whether the bytes at {@code position} equal those of {@code expected} between {@code from} and {@code to}. */
+    boolean matchesBytes(int position, byte[] expected, int from, int to) {
+        int end = position + to - from;
+        return end <= size && Arrays.equals(bytes, position, end, expected, from, to);
+    }
+
+    /** Returns the first position of {@code pattern} from {@code start} on, or -1. */
+    int findBytes(byte[] pattern, int start) {
+        for (int position = start; position < size; position++) {
+            if (bytes[position] == pattern[0] && matchesBytes(position, pattern, 0, pattern.length)) {
+                return position;
+            }
+        }
+        return -1;
     }
 
     void write(int position, byte[] source, int from, int to) {

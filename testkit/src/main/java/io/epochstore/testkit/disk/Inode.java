@@ -1,6 +1,8 @@
 package io.epochstore.testkit.disk;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,7 @@ final class Inode {
 
     private final FileContent durable;
     private final List<Change> unsyncedChanges = new ArrayList<>();
+    private final BitSet unreadableBytes = new BitSet(0);
     private FileContent cached;
     private boolean hasDroppedChanges;
 
@@ -27,6 +30,14 @@ final class Inode {
 
     FileContent getContent() {
         return cached;
+    }
+
+    ByteBuffer viewDurableBytes() {
+        return durable.viewBytes();
+    }
+
+    BitSet getUnreadableBytes() {
+        return unreadableBytes;
     }
 
     void modify(Change change) {

@@ -1,5 +1,6 @@
 package io.epochstore.testkit.disk;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.disk.DiskFullException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,17 @@ public final class SimulatedDisk implements Disk {
     /** The files at one instant, as a copy of the directory would have them. */
     public static final class Snapshot {
         private final Map<String, FileContent> contents = new TreeMap<>();
+        private final byte[] lockRecord;
 
-        private Snapshot() {}
+        private Snapshot(byte[] lockRecord) {
+            this.lockRecord = lockRecord;
+        }
+    }
+
+    /** Where {@link #corruptBlob} flips a bit. */
+    public enum RecordPart {
+        HEADER,
+        CONTENT
     }
 
     /** A creation, deletion or rename, which a power loss keeps or drops independently of the others. */
@@ -44,12 +55,21 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** Boot IDs and inode numbers are only compared, so their values do not affect a run's determinism. */
+    private static final AtomicLong UNIQUE_IDS = new AtomicLong();
+
     private final RandomGenerator random;
     private final Map<String, Inode> files = new TreeMap<>();
     private final Map<String, Inode> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long operationsUntilHalt = Long.MAX_VALUE;
+    private long bootId = UNIQUE_IDS.incrementAndGet();
+    private long lockInode = UNIQUE_IDS.incrementAndGet();
+    private byte[] lockRecord = new byte[0];
+    private Predicate<String> failingOpenFilter = _ -> false;
+    private Predicate<String> failingReadFilter = _ -> false;
+    private int failingReadCount;
     private int failingSyncCount;
     private int openFileCount;
     private long writtenBytes;
@@ -64,13 +84,14 @@ public final class SimulatedDisk implements Disk {
         openFileCount = 0;
     }
 
-    /** Ends the process, and keeps, drops or tears each unsynced change at random. */
+    /** Ends the process, changes the boot ID, and keeps, drops or tears each unsynced change at random. */
     public void losePower() {
         unsyncedChanges.removeIf(_ -> random.nextBoolean());
         commitDirectory();
         files.clear();
         files.putAll(durableFiles);
         files.values().forEach(inode -> inode.losePower(random));
+        bootId = UNIQUE_IDS.incrementAndGet();
         killProcess();
     }
 
@@ -87,19 +108,21 @@ public final class SimulatedDisk implements Disk {
     }
 
     public Snapshot takeSnapshot() {
-        Snapshot snapshot = new Snapshot();
+        Snapshot snapshot = new Snapshot(lockRecord);
         files.forEach(
                 (name, inode) -> snapshot.contents.put(name, inode.getContent().copy()));
         return snapshot;
     }
 
-    /** Ends the process, and replaces all files by those of {@code snapshot}. */
+    /** Ends the process, and replaces all files by copies of those in {@code snapshot}, which may be of another disk. */
     public void restoreSnapshot(Snapshot snapshot) {
         files.clear();
         snapshot.contents.forEach((name, content) -> files.put(name, new Inode(content)));
         durableFiles.clear();
         durableFiles.putAll(files);
         unsyncedChanges.clear();
+        lockRecord = snapshot.lockRecord;
+        lockInode = UNIQUE_IDS.incrementAndGet();
         killProcess();
     }
 
@@ -111,6 +134,59 @@ public final class SimulatedDisk implements Disk {
     /** Makes the next {@code syncCount} file syncs fail and lose their data. */
     public void failNextSyncs(int syncCount) {
         failingSyncCount = syncCount;
+    }
+
+    /** Makes every open of an existing file fail whose name satisfies {@code filter}. Open files stay usable. */
+    public void failOpens(Predicate<String> filter) {
+        failingOpenFilter = filter;
+    }
+
+    /** Makes every read of a file fail whose name satisfies {@code filter}. */
+    public void failReads(Predicate<String> filter) {
+        failingReadFilter = filter;
+    }
+
+    /** Makes the next {@code readCount} reads fail, in any file. */
+    public void failNextReads(int readCount) {
+        failingReadCount = readCount;
+    }
+
+    /** Makes every read fail that includes the byte at {@code position}, as a bad sector does. */
+    public void failReadsAt(String name, int position) {
+        Objects.requireNonNull(files.get(name), name).getUnreadableBytes().set(position);
+    }
+
+    /** Puts a bad sector under each intact copy of a blob. Returns false if there is none. */
+    public boolean failReadsOfBlob(Digest digest, byte[] content) {
+        List<BlobLocation> locations = BlobLocation.findIntactCopies(files, digest, content);
+        locations.forEach(location -> failReadsAt(location.fileName(), location.endPosition() - 1));
+        return !locations.isEmpty();
+    }
+
+    /** Ends all failures of opens and reads. They outlast the process otherwise. */
+    public void clearReadFaults() {
+        failOpens(_ -> false);
+        failReads(_ -> false);
+        failNextReads(0);
+        files.values().forEach(inode -> inode.getUnreadableBytes().clear());
+    }
+
+    /** Flips one bit in each intact copy of a blob; in its header if it is empty. Returns false if there is none. */
+    public boolean corruptBlob(Digest digest, byte[] content, RecordPart part) {
+        List<BlobLocation> locations = BlobLocation.findIntactCopies(files, digest, content);
+        for (BlobLocation location : locations) {
+            long position = part == RecordPart.HEADER ? location.digestPosition() : location.endPosition() - 1;
+            flipBit(location.fileName(), position * Byte.SIZE);
+        }
+        return !locations.isEmpty();
+    }
+
+    /** Returns the files that contain the blob's digest and content, whether or not they are readable or indexed. */
+    public List<String> listFilesWithBlob(Digest digest, byte[] content) {
+        return BlobLocation.findIntactCopies(files, digest, content).stream()
+                .map(BlobLocation::fileName)
+                .distinct()
+                .toList();
     }
 
     public void flipBit(String name, long bitIndex) {
@@ -128,6 +204,12 @@ public final class SimulatedDisk implements Disk {
         String name = names.get(random.nextInt(names.size()));
         flipBit(name, random.nextLong(getFileSize(name) * Byte.SIZE));
         return true;
+    }
+
+    /** Returns what the device holds of a file, without any injected failure, or null. Valid until the next change. */
+    public @Nullable ByteBuffer viewDurableBytes(String name) {
+        Inode inode = files.get(name);
+        return inode == null ? null : inode.viewDurableBytes();
     }
 
     public long getFileSize(String name) {
@@ -155,15 +237,17 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return new OpenFile(getInode(name));
+        checkOpenable(name);
+        return new OpenFile(name, false);
     }
 
     @Override
     public DiskFile openOrCreateFile(String name) throws IOException {
+        checkOpenable(name);
         if (!files.containsKey(name)) {
             modifyDirectory(new DirectoryChange(null, name, new Inode(new FileContent())));
         }
-        return openFile(name);
+        return new OpenFile(name, true);
     }
 
     @Override
@@ -187,6 +271,27 @@ public final class SimulatedDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return capacityBytes == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacityBytes - getAllocatedBytes());
+    }
+
+    @Override
+    public String getLockId() {
+        return "boot_id=" + bootId + " inode=" + lockInode;
+    }
+
+    @Override
+    public byte[] loadLockRecord() {
+        return lockRecord;
+    }
+
+    @Override
+    public void saveLockRecord(byte[] record) {
+        lockRecord = record;
+    }
+
+    private void checkOpenable(String name) throws IOException {
+        if (files.containsKey(name) && failingOpenFilter.test(name)) {
+            throw new IOException("simulated failure to open file=" + name);
+        }
     }
 
     private Inode getInode(String name) throws NoSuchFileException {
@@ -215,11 +320,15 @@ public final class SimulatedDisk implements Disk {
     }
 
     private final class OpenFile implements DiskFile {
+        private final String name;
         private final Inode inode;
+        private final boolean isWritable;
         private boolean isClosed;
 
-        OpenFile(Inode inode) {
-            this.inode = inode;
+        OpenFile(String name, boolean isWritable) throws NoSuchFileException {
+            this.name = name;
+            this.inode = getInode(name);
+            this.isWritable = isWritable;
             openFileCount++;
         }
 
@@ -233,6 +342,10 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void read(long position, byte[]... parts) throws IOException {
+            if (hasReadFault(position, parts)) {
+                failingReadCount = Math.max(0, failingReadCount - 1);
+                throw new IOException("simulated failure to read file=%s at position=%d".formatted(name, position));
+            }
             if (!readParts(position, parts)) {
                 throw new EOFException("read at position=%d passes size=%d".formatted(position, getSize()));
             }
@@ -240,12 +353,12 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public boolean tryReadCached(long position, byte[]... parts) {
-            return random.nextInt(4) != 0 && readParts(position, parts);
+            return random.nextInt(4) != 0 && !hasReadFault(position, parts) && readParts(position, parts);
         }
 
         @Override
         public void write(long position, byte[]... parts) throws IOException {
-            countOperation();
+            beginModification();
             ByteBuffer joined = ByteBuffer.allocate(countBytes(parts));
             Arrays.stream(parts).forEach(joined::put);
             int length = Math.clamp(getSize() + getFreeBytes() - position, 0, joined.capacity());
@@ -271,13 +384,13 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void truncate(long size) throws IOException {
-            countOperation();
+            beginModification();
             inode.modify(new Inode.Resize((int) size));
         }
 
         @Override
         public boolean punchHole(long position, long length) throws IOException {
-            countOperation();
+            beginModification();
             inode.modify(new Inode.Hole((int) position, (int) (position + length)));
             return true;
         }
@@ -293,6 +406,20 @@ public final class SimulatedDisk implements Disk {
                 isClosed = true;
                 openFileCount--;
             }
+        }
+
+        private void beginModification() throws IOException {
+            if (!isWritable) {
+                throw new IllegalStateException("file=%s is open read-only".formatted(name));
+            }
+            countOperation();
+        }
+
+        private boolean hasReadFault(long position, byte[][] parts) {
+            int unreadablePosition = inode.getUnreadableBytes().nextSetBit((int) position);
+            return failingReadCount > 0
+                    || failingReadFilter.test(name)
+                    || (unreadablePosition >= 0 && unreadablePosition < position + countBytes(parts));
         }
 
         private boolean readParts(long position, byte[][] parts) {

@@ -1,0 +1,141 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.store.format.Copy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies copies on request. Requests take turns by chunk, so a large blob does not delay the others. */
+final class BlobVerifier {
+    /** Leaves most of the read pool to clients. */
+    private static final int MAX_RUNNING_COUNT = 4;
+
+    private static final int MAX_CALLBACK_COUNT = 1 << 16;
+
+    private static final class Request {
+        final Copy copy;
+        final List<Consumer<CopyState>> callbacks = new ArrayList<>(1);
+
+        /** Created at the first read, so that a queued request takes little memory. */
+        @Nullable
+        Verification verification;
+
+        @Nullable
+        Request successor;
+
+        Request(Copy copy) {
+            this.copy = copy;
+        }
+    }
+
+    private final StoreContext context;
+    private final SegmentHandles handles;
+    private final LossDeclarations declarations;
+    private final Deque<Request> queue = new ArrayDeque<>();
+
+    /** The latest request of each large blob. Callers share it until it begins, so one blob is read once at a time. */
+    private final Map<Copy, Request> largeBlobRequests = new HashMap<>();
+
+    private int runningCount;
+    private int callbackCount;
+
+    BlobVerifier(StoreContext context, SegmentHandles handles, LossDeclarations declarations) {
+        this.context = context;
+        this.handles = handles;
+        this.declarations = declarations;
+    }
+
+    /** As {@link BlobStore#verifyBlob}, but ignores pending writes. */
+    void verifyBlob(Digest digest, Consumer<CopyState> callback) {
+        Copy copy = context.index().findCopy(digest);
+        if (copy == null
+                || callbackCount >= MAX_CALLBACK_COUNT
+                || context.tasks().isClosing()) {
+            callback.accept(copy == null ? CopyState.ABSENT : CopyState.PENDING);
+            return;
+        }
+        getUnstartedRequest(copy).callbacks.add(callback);
+        callbackCount++;
+        startReads();
+    }
+
+    /** As {@link Verification#applyResult}, with its consequences outside the index. */
+    @Nullable
+    CopyState applyResult(Verification verification) {
+        CopyState state = verification.applyResult();
+        if (state == CopyState.DAMAGED) {
+            // If the segment is deleted, its handle must not confirm duplicates of the other blobs in it.
+            handles.evictSegment(verification.copy.segmentId());
+        } else if (state == CopyState.DURABLE) {
+            declarations.exemptCopy(verification.copy.digest());
+        }
+        return state;
+    }
+
+    /** An answer must rest on reads that began after the call. */
+    private Request getUnstartedRequest(Copy copy) {
+        Request latest = largeBlobRequests.get(copy);
+        if (latest != null && latest.verification == null) {
+            return latest;
+        }
+        Request request = new Request(copy);
+        if (latest == null) {
+            queue.add(request);
+        } else {
+            latest.successor = request;
+        }
+        if (copy.hasOwnFile()) {
+            largeBlobRequests.put(copy, request);
+        }
+        return request;
+    }
+
+    private void startReads() {
+        while (runningCount < MAX_RUNNING_COUNT && !queue.isEmpty()) {
+            Request request = queue.removeFirst();
+            if (context.tasks().isClosing()) {
+                completeRequest(request, CopyState.PENDING);
+            } else {
+                readNextChunk(request);
+            }
+        }
+    }
+
+    private void readNextChunk(Request request) {
+        if (request.verification == null) {
+            request.verification = new Verification(context, request.copy);
+        }
+        runningCount++;
+        context.tasks().submit(context.executors().read(), request.verification::verifyNextChunk, verification -> {
+            runningCount--;
+            if (verification.isDone()) {
+                completeRequest(request, applyResult(verification));
+            } else {
+                queue.add(request);
+            }
+            startReads();
+        });
+    }
+
+    /** Starts again if {@code state} is null, since the copy has moved. */
+    private void completeRequest(Request request, @Nullable CopyState state) {
+        largeBlobRequests.remove(request.copy, request);
+        if (request.successor != null) {
+            queue.add(request.successor);
+        }
+        callbackCount -= request.callbacks.size();
+        for (Consumer<CopyState> callback : request.callbacks) {
+            if (state == null) {
+                verifyBlob(request.copy.digest(), callback);
+            } else {
+                callback.accept(state);
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.disk.DescriptorLimitException;
+import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.RecordFormat;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The comparison of one copy with its SHA-256 digest, a chunk at a time. It opens the file by name, since an open handle
+ * would hide that the file is deleted. Used by the loop or by one task at a time.
+ */
+final class Verification {
+    final Copy copy;
+
+    private final StoreContext context;
+    private final MessageDigest hasher = Digest.createHasher();
+    private final boolean wasDamaged;
+    private int chunkIndex;
+
+    /** The chunk that failed last is read first, so that lasting damage to a large blob costs one read to confirm. */
+    private boolean isRetryingChunk;
+
+    private @Nullable CopyState result;
+    private String cause = StoreContext.INVALID_RECORD;
+
+    Verification(StoreContext context, Copy copy) {
+        this.context = context;
+        this.copy = copy;
+        wasDamaged = context.index().isDamaged(copy);
+        chunkIndex = wasDamaged ? context.index().getDamagedChunkIndex(copy) : 0;
+        isRetryingChunk = chunkIndex > 0;
+    }
+
+    boolean isDone() {
+        return result != null;
+    }
+
+    /** Blocks, and returns this. */
+    Verification verifyNextChunk() {
+        try (DiskFile file = context.disk().openFile(copy.getFileName())) {
+            acceptChunk(context.format().readChunk(file, copy, chunkIndex));
+        } catch (DescriptorLimitException e) {
+            result = CopyState.PENDING;
+        } catch (IOException e) {
+            cause = e.toString();
+            result = CopyState.DAMAGED;
+        }
+        return this;
+    }
+
+    /**
+     * Sets or clears the copy's damage in the index, and returns what {@link BlobStore#verifyBlob} answers. Returns null if
+     * the copy was moved or removed meanwhile.
+     */
+    @Nullable
+    CopyState applyResult() {
+        if (!context.index().isListed(copy)) {
+            return null;
+        }
+        if (result == CopyState.DAMAGED) {
+            context.reportDamage(copy, chunkIndex, cause);
+        } else if (result == CopyState.DURABLE && context.index().isDamaged(copy)) {
+            if (!wasDamaged) {
+                // A read failed meanwhile, perhaps later than this verification read the same chunk.
+                return CopyState.DAMAGED;
+            }
+            context.clearDamage(copy);
+        }
+        return Objects.requireNonNull(result);
+    }
+
+    private void acceptChunk(RecordFormat.@Nullable Content chunk) {
+        if (chunk == null) {
+            result = CopyState.DAMAGED;
+        } else if (isRetryingChunk) {
+            isRetryingChunk = false;
+            chunkIndex = 0;
+        } else if (chunkIndex < RecordFormat.countChunks(copy.size()) - 1) {
+            hasher.update(chunk.bytes());
+            chunkIndex++;
+        } else {
+            boolean isIntact = Digest.fromBytes(hasher.digest(chunk.bytes())).equals(copy.digest());
+            result = isIntact ? CopyState.DURABLE : CopyState.DAMAGED;
+        }
+    }
+}
