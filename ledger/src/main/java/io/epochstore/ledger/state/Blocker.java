@@ -33,7 +33,13 @@ public record Blocker(
         /** A loss cannot be declared for a node or digest that is not missing. */
         NOT_LOST,
         REPAIR_PAUSED,
-        SUPERSEDED
+        SUPERSEDED,
+        /** Known damage on the members keeps them from verifying their copies, or from counting for a stop. */
+        DAMAGED_COPIES,
+        /** Needs no action: the members are verifying their copies of a retiring node's blobs (P10). */
+        AWAITING_RELEASE,
+        /** Needs no action: a declared loss takes effect once a majority of the ledger has applied it (P9). */
+        AWAITING_FENCE
     }
 
     public static Blocker create(Code code, String message, Collection<String> nodes, List<Integer> partitions) {

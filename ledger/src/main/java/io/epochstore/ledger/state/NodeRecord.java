@@ -13,24 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param isMaintenanceExpired whether its maintenance has lasted so long that its data is copied again
  * @param isFillCancelled whether an operator cancelled the {@code add} or {@code resume} that was moving data to it
  * @param version of its latest process, or null if that ran version 1
+ * @param supersededIncarnation its incarnation before its latest registration, or 0
  */
 public record NodeRecord(
         UUID startId,
         MovedBytes movedBytes,
         boolean isMaintenanceExpired,
         boolean isFillCancelled,
-        @Since(2) @Nullable ProcessVersion version) {
-    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null);
+        @Since(2) @Nullable ProcessVersion version,
+        @Since(2) long supersededIncarnation) {
+    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0);
 
-    NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion) {
-        return new NodeRecord(newStartId, movedBytes, isMaintenanceExpired, isFillCancelled, newVersion);
+    NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion, long newSupersededIncarnation) {
+        return new NodeRecord(
+                newStartId, movedBytes, isMaintenanceExpired, isFillCancelled, newVersion, newSupersededIncarnation);
     }
 
     NodeRecord withMovedBytes(MovedBytes newMovedBytes) {
-        return new NodeRecord(startId, newMovedBytes, isMaintenanceExpired, isFillCancelled, version);
+        return new NodeRecord(
+                startId, newMovedBytes, isMaintenanceExpired, isFillCancelled, version, supersededIncarnation);
     }
 
     NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
-        return new NodeRecord(startId, movedBytes, newIsMaintenanceExpired, newIsFillCancelled, version);
+        return new NodeRecord(
+                startId, movedBytes, newIsMaintenanceExpired, newIsFillCancelled, version, supersededIncarnation);
     }
 }

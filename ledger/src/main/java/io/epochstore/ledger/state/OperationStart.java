@@ -42,7 +42,9 @@ final class OperationStart {
         }
         for (Operation active : state.listActiveOperations()) {
             // A request with a new key gets its own operation, which is where the key is remembered.
+            // So does a repeated declaration, since it may concern a later loss.
             if (request.idempotencyKey() == null
+                    && (request.type() != OperationType.DECLARE_LOSS || draft.isVersion1())
                     && isSameRequest(active)
                     && active.nodeIds().size() == nodeIds.size()) {
                 return Transition.createWithoutEpoch(state, new Outcome.Decided(active));

@@ -70,8 +70,7 @@ public final class Registration {
         }
         NodeInfo old = nodesByName.get(name);
         if (old != null && draft.getNodeRecord(old.id()).startId().equals(request.startId())) {
-            // The superseded incarnation is not stored. No lock record names this one, so the process waits (P1).
-            return new Response.Registered(request.startId(), old.id(), old.incarnation(), old.incarnation());
+            return describeRegistration(old);
         }
         if (old != null && registeredIds.contains(old.id())) {
             return new Response.Failure(ErrorCode.UNAVAILABLE, "another process is registering as " + old.name());
@@ -82,12 +81,21 @@ public final class Registration {
         }
         draft.putNode(node);
         draft.putNodeRecord(
-                node.id(), draft.getNodeRecord(node.id()).withProcess(request.startId(), request.version()));
+                node.id(),
+                draft.getNodeRecord(node.id())
+                        .withProcess(
+                                request.startId(),
+                                request.version(),
+                                old == null || draft.isVersion1() ? 0 : old.incarnation()));
         indexNode(node);
         registeredIds.add(node.id());
         lostPartitionsByNodeId.put(node.id(), Set.copyOf(request.lostPartitions()));
-        return new Response.Registered(
-                request.startId(), node.id(), node.incarnation(), old == null ? 0 : old.incarnation());
+        return describeRegistration(node);
+    }
+
+    private Response describeRegistration(NodeInfo node) {
+        NodeRecord record = draft.getNodeRecord(node.id());
+        return new Response.Registered(record.startId(), node.id(), node.incarnation(), record.supersededIncarnation());
     }
 
     /** The health is kept: the failure detector brings a node back once it sends heartbeats, and damps flapping. */

@@ -149,8 +149,14 @@ final class StallAnalysis {
                 "%d partitions need more space than is free (full nodes: %s); add nodes"
                         .formatted(count, group.nodeNames());
             case TOO_FEW_NODES -> "fewer than %d nodes are active and live; add nodes".formatted(ReplicaSet.SIZE);
-            case TOO_FEW_COPIES, BLOBS_UNAVAILABLE, NOT_LOST, REPAIR_PAUSED, SUPERSEDED ->
-                throw new IllegalArgumentException("code=%s has no group".formatted(code));
+            case TOO_FEW_COPIES,
+                    BLOBS_UNAVAILABLE,
+                    NOT_LOST,
+                    REPAIR_PAUSED,
+                    SUPERSEDED,
+                    DAMAGED_COPIES,
+                    AWAITING_RELEASE,
+                    AWAITING_FENCE -> throw new IllegalArgumentException("code=%s has no group".formatted(code));
         };
     }
 

@@ -76,7 +76,7 @@ class RegistrationTest {
         NodeInfo retired = fixture.getNode("node-1");
         fixture.runOperation(OperationType.RETIRE, "node-1");
 
-        assertFailure(fixture.restartNode("node-1"), ErrorCode.REGISTRATION_REFUSED, "retired");
+        assertFailure(fixture.restartNode("node-1"), ErrorCode.RETIRED, "retired");
         fixture.restartNode("node-1", fixture.createId());
 
         assertThat(fixture.getNode("node-1").id()).isGreaterThan(retired.id());

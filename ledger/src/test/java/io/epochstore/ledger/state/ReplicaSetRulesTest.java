@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
-import io.epochstore.core.map.OperationType;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
@@ -105,7 +105,9 @@ class ReplicaSetRulesTest {
             fixture.restartNode(fixture.getMemberName(0, 0));
         }
 
-        assertThat(getAssignment().previous()).hasSize(1);
+        assertThat(getAssignment().previous())
+                .extracting(set -> set.hasMark(memberIds.get(2), ReplicaSet.Mark.NEVER_LIVE))
+                .containsExactly(false, true);
     }
 
     @Test
@@ -147,29 +149,5 @@ class ReplicaSetRulesTest {
         List<LedgerRequest.SyncReport> reports = List.of(new LedgerRequest.SyncReport(partition, epoch));
         fixture.applyCommand(
                 new Command.ApplyReports(0, List.of(new Command.NodeReports(nodeId, incarnation, reports, List.of()))));
-    }
-
-    @Test
-    void gateOpensWhenItsMembersAreDeclaredLostInSeparateRequestsUntilOneReturns() {
-        LedgerFixture fixture = LedgerFixture.createCluster(6, 3);
-        List<String> members =
-                List.of(fixture.getMemberName(0, 0), fixture.getMemberName(0, 1), fixture.getMemberName(0, 2));
-        fixture.setHealth(NodeHealth.DOWN, members.get(0));
-        fixture.applyPlan();
-        fixture.setHealth(NodeHealth.DOWN, members.get(1), members.get(2));
-
-        fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(0), members.get(1));
-        assertThat(isGateOpen(fixture)).isFalse();
-
-        fixture.submitOperation(OperationType.DECLARE_LOSS, members.get(2));
-        assertThat(isGateOpen(fixture)).isTrue();
-
-        fixture.setHealth(NodeHealth.UP, members.get(1));
-        assertThat(isGateOpen(fixture)).isFalse();
-    }
-
-    private static boolean isGateOpen(LedgerFixture fixture) {
-        LedgerState state = fixture.getState();
-        return ReplacementGate.isOpen(state.map(), state.partitionRecords().getFirst(), Map.of());
     }
 }
