@@ -261,7 +261,8 @@ final class ServerConnection extends FramedConnection {
                     Request.MemberCall _,
                     Request.GetInventory _,
                     Request.RaiseMark _,
-                    Request.AnnounceMap _ -> Role.PEER;
+                    Request.AnnounceMap _,
+                    Request.PingPeer _ -> Role.PEER;
         };
     }
 

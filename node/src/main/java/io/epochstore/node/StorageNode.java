@@ -1,5 +1,6 @@
 package io.epochstore.node;
 
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -153,7 +154,8 @@ public final class StorageNode implements RequestHandler {
                 responder.accept(Response.DONE);
             }
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
-            case Request.Ping _ -> responder.accept(answerPing());
+            case Request.PingPeer(int nodeId) -> pingPeer(nodeId, responder);
+case Request.Ping _ -> responder.accept(answerPing());
             case Request.GetInventory _ -> responder.accept(createInventory());
             case Request.AnnounceMap(long epoch, Endpoint source) -> {
                 mapWatcher.observeEpoch(epoch, source);
@@ -220,7 +222,13 @@ public final class StorageNode implements RequestHandler {
                 : view.createFailure(ErrorCode.UNAVAILABLE, "the node's disk is stalled or has failed");
     }
 
-    private Response createInventory() {
+    private void pingPeer(int nodeId, Consumer<Response> responder) {
+     ClusterMap map = view.findMap(); NodeInfo peer = map == null ? null : map.findNode(nodeId);
+     if (peer == null) { responder.accept(view.createFailure(ErrorCode.UNAVAILABLE, "nodeId=" + nodeId + " is not in this node's map")); return; }
+     context.transport().sendRequest(peer.endpoint(), Lane.INTERACTIVE, new Request.Ping(), Request.PingPeer.PING_TIMEOUT_NANOS,
+         response -> responder.accept(new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null))); }
+
+private Response createInventory() {
         List<Integer> partitions = context.store().listPartitionUsage().stream()
                 .filter(usage -> usage.blobCount() > 0)
                 .map(PartitionUsage::partition)

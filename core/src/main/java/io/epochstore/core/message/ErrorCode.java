@@ -29,5 +29,9 @@ public enum ErrorCode {
     /** The ledger refuses the registration for good, as it does for another node's data directory. */
     REGISTRATION_REFUSED,
     /** The data directory belongs to a retired node, which may only hand its blobs over (P10). */
-    RETIRED
+    RETIRED,
+    /** The process has registered, and waits for the epoch leases of its predecessors to expire (P1). */
+    STARTING,
+    /** The two processes have no version in common. The message names both. */
+    INCOMPATIBLE_VERSION
 }

@@ -4,6 +4,7 @@ import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
+import java.util.concurrent.TimeUnit;
 
 /** A message to a storage node or a ledger member. Any request may be answered by a {@link Response.Failure}. */
 public sealed interface Request
@@ -15,7 +16,8 @@ public sealed interface Request
                 Request.MemberCall,
                 Request.GetInventory,
                 Request.RaiseMark,
-                Request.AnnounceMap {
+                Request.AnnounceMap,
+                Request.PingPeer {
     Codec<Request> CODEC = Codecs.derive(Request.class);
 
     /**
@@ -47,4 +49,10 @@ public sealed interface Request
     /** Tells a storage node that {@code source} has the map of {@code epoch}. Answered by {@link Response.Done}. */
     @Tag(6)
     record AnnounceMap(long epoch, Endpoint source) implements Request {}
+
+    /** Asks a storage node to send a {@link Ping} to a peer's RPC port. Answered by {@link Response.PeerPinged}. */
+    @Tag(7)
+    record PingPeer(int nodeId) implements Request {
+        public static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    }
 }

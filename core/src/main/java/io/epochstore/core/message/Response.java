@@ -9,6 +9,7 @@ import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. An {@code epoch} is the responder's own, or 0 if it may not report one (P1). */
 public sealed interface Response {
@@ -52,6 +53,10 @@ public sealed interface Response {
     /** The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of. */
     @Tag(7)
     record Mark(UUID storeId, HighWaterMark mark, long epoch) implements Response {}
+
+    /** The result of a {@link Request.PingPeer}: how the ping failed, or null if the peer answered with a {@link Pong}. */
+    @Tag(8)
+    record PeerPinged(@Nullable Failure failure) implements Response {}
 
     /** Bytes of a blob whose whole size is {@code size}. */
     @Tag(10)
@@ -106,6 +111,10 @@ public sealed interface Response {
             blobs.forEach(blob -> action.accept(blob.payload()));
         }
     }
+
+    /** The work continues. The same request, sent again at once, waits for its result. */
+    @Tag(22)
+    record InProgress() implements Response {}
 
     /** A whole blob. */
     record Blob(Digest digest, Payload payload) {

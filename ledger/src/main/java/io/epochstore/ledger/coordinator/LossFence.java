@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import java.util.List;
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest;
@@ -17,14 +18,13 @@ import java.util.concurrent.TimeUnit;
 /** On the leader, waits until nodes that are declared lost, but may be running, can no longer give a wrong answer. */
 final class LossFence {
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final EventLoop loop;
     private final Transport transport;
     private final LocalLedger ledger;
     private final Runnable onProgress;
-    private boolean isProbing;
-    private boolean isAwaitingLeases;
+    private boolean isConfirming;
+    private boolean isOpeningGates;
 
     /** {@code onProgress} runs after each wait, whether or not it has succeeded. */
     LossFence(EventLoop loop, Transport transport, LocalLedger ledger, Runnable onProgress) {
@@ -34,24 +34,19 @@ final class LossFence {
         this.onProgress = onProgress;
     }
 
-    /** P9: confirms the oldest declaration once a majority has applied it, since every majority check then learns of it. */
-    void confirmDeclaration() {
-        if (isProbing) {
-            return;
-        }
-        ledger.getState().listActiveOperations().stream()
-                .filter(Operation::isAwaitingFence)
-                .findFirst()
-                .ifPresent(this::probeMembers);
-    }
+/**
+     * P9: confirms the pending declarations once their nodes' leases have expired, and a majority has applied them, so
+     * that every majority check learns of them.
+     */
+void confirmDeclarations() {
+List<Operation> operations = ledger.getState().listActiveOperations().stream().filter(Operation::isAwaitingFence).toList();
+if (isConfirming || operations.isEmpty()) { return; }
+isConfirming = true;
+loop.schedule(EpochLease.EXPIRY_WAIT_NANOS, () -> { isConfirming = false; operations.forEach(this::probeMembers); onProgress.run(); });
+}
 
-    private void probeMembers(Operation operation) {
-        isProbing = true;
-        loop.schedule(RETRY_NANOS, () -> {
-            isProbing = false;
-            onProgress.run();
-        });
-        Set<Endpoint> appliedMembers = new HashSet<>();
+private void probeMembers(Operation operation) {
+Set<Endpoint> appliedMembers = new HashSet<>();
         LedgerMembership membership = ledger.getStatus().membership();
         for (Endpoint member : membership.listMembers()) {
             transport.sendRequest(
@@ -71,15 +66,15 @@ final class LossFence {
 
     /** P4: opens the gates of declared nodes once every lease on an epoch below the present one has expired. */
     void openGates() {
-        if (isAwaitingLeases) {
+        if (isOpeningGates) {
             return;
         }
-        isAwaitingLeases = true;
+        isOpeningGates = true;
         Command command = new Command.OpenGates(ledger.getState().getEpoch());
         loop.schedule(
                 EpochLease.EXPIRY_WAIT_NANOS,
                 () -> ledger.submitCommand(command, _ -> {
-                    isAwaitingLeases = false;
+                    isOpeningGates = false;
                     onProgress.run();
                 }));
     }

@@ -63,7 +63,7 @@ final class PlacementDriver {
         if (!ledger.isLeader()) {
             return false;
         }
-        lossFence.confirmDeclaration();
+        lossFence.confirmDeclarations();
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
 

@@ -76,17 +76,21 @@ final class Registrar {
         }
         Endpoint endpoint = request.profile().endpoint();
         NodeInfo old = ledger.getMap().findNode(endpoint.name());
-        if (old == null || old.state() == NodeState.RETIRED || old.endpoint().equals(endpoint)) {
+        if (old == null || old.state() == NodeState.RETIRED || ledger.getState().getNodeRecord(old.id()).startId().equals(request.startId())) {
             addWaiter(new Waiter(request, responder));
         } else {
             checkOldProcess(old, new Waiter(request, responder));
         }
     }
 
-    /** A node may move to another address, but not while the process at its old address still serves. */
+    /** A process may take over a name, but not while the process that has registered under it still answers. */
     private void checkOldProcess(NodeInfo old, Waiter waiter) {
         transport.sendRequest(old.endpoint(), Lane.INTERACTIVE, new Request.Ping(), PING_TIMEOUT_NANOS, response -> {
-            if (response instanceof Response.Pong pong && pong.incarnation() == old.incarnation()) {
+            boolean isRunning = switch (response) {
+case Response.Pong pong -> pong.incarnation() == old.incarnation();
+case Response.Failure failure -> failure.code() == ErrorCode.STARTING;
+default -> false; };
+if (isRunning) {
                 String message = "another process with this name is running at " + old.endpoint();
                 waiter.responder().accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, message));
             } else {

@@ -129,7 +129,7 @@ public final class Registration {
         }
         if (state.retiredStoreIds().contains(request.storeId())) {
             return new Response.Failure(
-                    ErrorCode.RETIRED,
+                    ErrorCode.RETIRED, state.getEpoch(),
                     "the data directory of %s belongs to a retired node; erase it to join as a new node"
                             .formatted(name));
         }
