@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -129,15 +130,26 @@ public final class EpochstoreClient implements AutoCloseable {
                 (GetResult result) -> requireFound(digest, result).size());
     }
 
-    /** Returns which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. All others are saved. */
+    /** An existence check by {@link Evidence#INDEX}. */
     public ExistenceResult.Checked findMissing(List<Digest> digests) {
-        return pool.awaitResult(() -> findMissingAsync(digests));
+        return findMissing(digests, Evidence.INDEX);
+    }
+
+    /** Returns which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. All others are saved. */
+    public ExistenceResult.Checked findMissing(List<Digest> digests, Evidence evidence) {
+        return pool.awaitResult(() -> findMissingAsync(digests, evidence));
     }
 
     public CompletableFuture<ExistenceResult.Checked> findMissingAsync(List<Digest> digests) {
+        return findMissingAsync(digests, Evidence.INDEX);
+    }
+
+    public CompletableFuture<ExistenceResult.Checked> findMissingAsync(List<Digest> digests, Evidence evidence) {
+        Objects.requireNonNull(evidence, "evidence");
         List<Digest> copy = List.copyOf(digests);
         return submitOperation(
-                (loop, callback) -> loop.client().findMissing(copy, callback), EpochstoreClient::requireChecked);
+                (loop, callback) -> loop.client().findMissing(copy, evidence, callback),
+                EpochstoreClient::requireChecked);
     }
 
     /** Returns the I/O threads, for a caller such as a load generator that runs its own code on them. */

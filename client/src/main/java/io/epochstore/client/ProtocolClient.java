@@ -134,14 +134,19 @@ public final class ProtocolClient {
         }
     }
 
-    /** Checks which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. */
+    /** An existence check by {@link Evidence#INDEX}. */
     public void findMissing(List<Digest> digests, Consumer<ExistenceResult> callback) {
+        findMissing(digests, Evidence.INDEX, callback);
+    }
+
+    /** Checks which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. */
+    public void findMissing(List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
         if (digests.size() > Limits.MAX_BATCH_DIGESTS) {
             String message =
                     "digestCount=%d exceeds the limit of %d".formatted(digests.size(), Limits.MAX_BATCH_DIGESTS);
             refuseOperation(new Failed(ErrorCode.TOO_LARGE, message), callback);
         } else if (admitOperation(callback)) {
-            ExistenceBatch.startBatch(context, digests, callback);
+            ExistenceBatch.startBatch(context, digests, evidence, callback);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A {@link ProtocolClient} and five {@link ScriptedReplica}s on simulated time. Nodes 1, 2 and 3 start as the members. */
@@ -88,6 +90,13 @@ final class ScriptedCluster {
                 epoch, endpoints, new Assignment(current, previous, old.syncedEpochs(), List.of(), 1));
     }
 
+    /** Commits an epoch with {@code assignment} and changed nodes, and has all nodes and the client adopt it. */
+    void publishEpoch(Assignment assignment, UnaryOperator<NodeInfo> nodeChange) {
+        map = ScriptedReplica.createMap(map.epoch() + 1, endpoints, assignment, nodeChange);
+        publishMap(1, 2, 3, 4, 5);
+        client.adoptMap(map);
+    }
+
     /** Has these nodes adopt the newest map. The others do so only when a request carries its epoch. */
     void publishMap(int... nodeIds) {
         for (int nodeId : nodeIds) {
@@ -101,6 +110,12 @@ final class ScriptedCluster {
             getReplica(nodeId).blobs.put(digest, content);
         }
         return digest;
+    }
+
+    void corruptCopies(Digest digest, int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            getReplica(nodeId).corruptDigests.add(digest);
+        }
     }
 
     void failRequests(Class<? extends Request> type, ErrorCode code, int... nodeIds) {
@@ -144,7 +159,7 @@ final class ScriptedCluster {
 
     List<Integer> listHolders(Digest digest) {
         return replicas.stream()
-                .filter(replica -> replica.blobs.containsKey(digest))
+                .filter(replica -> replica.hasIntactCopy(digest))
                 .map(replica -> replica.nodeId)
                 .toList();
     }

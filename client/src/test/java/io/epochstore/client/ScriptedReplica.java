@@ -40,15 +40,18 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** An in-memory storage node that follows the replica's side of P3 and P6, unless a test overrides its answers. */
@@ -58,6 +61,11 @@ final class ScriptedReplica implements RequestHandler {
     final List<Request> requests = new ArrayList<>();
     final Map<Long, NavigableMap<Long, byte[]>> uploads = new HashMap<>();
     final MapHistory history = new MapHistory();
+
+    /** The entries of {@link #blobs} that fail their verification. */
+    final Set<Digest> corruptDigests = new HashSet<>();
+
+    boolean hasLease = true;
 
     /** Returns the response to a request, or null for the normal one. */
     Function<Request, Response> override = _ -> null;
@@ -71,6 +79,11 @@ final class ScriptedReplica implements RequestHandler {
 
     /** Returns a map of two partitions that both have {@code assignment}. Node IDs start at 1. */
     static ClusterMap createMap(long epoch, List<Endpoint> endpoints, Assignment assignment) {
+        return createMap(epoch, endpoints, assignment, UnaryOperator.identity());
+    }
+
+    static ClusterMap createMap(
+            long epoch, List<Endpoint> endpoints, Assignment assignment, UnaryOperator<NodeInfo> nodeChange) {
         UUID id = new UUID(0, 1);
         List<NodeInfo> nodes = IntStream.range(0, endpoints.size())
                 .mapToObj(index -> new NodeInfo(
@@ -82,6 +95,7 @@ final class ScriptedReplica implements RequestHandler {
                         NodeState.ACTIVE,
                         NodeHealth.UP,
                         0))
+                .map(nodeChange)
                 .toList();
         return new ClusterMap(id, epoch, 1, Settings.DEFAULTS, nodes, List.of(assignment, assignment), List.of());
     }
@@ -96,6 +110,10 @@ final class ScriptedReplica implements RequestHandler {
         byte[] content = new byte[size];
         new SplittableRandom(seed).nextBytes(content);
         return content;
+    }
+
+    boolean hasIntactCopy(Digest digest) {
+        return blobs.containsKey(digest) && !corruptDigests.contains(digest);
     }
 
     long countRequests(Class<? extends Request> type) {
@@ -124,7 +142,7 @@ final class ScriptedReplica implements RequestHandler {
                 writeBlob(
                         commit.epoch(),
                         commit.digest(),
-                        blobs.getOrDefault(commit.digest(), joinUpload(commit.uploadId())));
+                        hasIntactCopy(commit.digest()) ? blobs.get(commit.digest()) : joinUpload(commit.uploadId()));
             case StageChunk chunk -> stageChunk(chunk);
             case Forward forward -> {
                 Response response = createResponse(forward.write());
@@ -135,8 +153,10 @@ final class ScriptedReplica implements RequestHandler {
             case CheckDigests check ->
                 new Holdings(
                         catchUp(check.epoch()),
-                        check.digests().stream().map(this::getHolding).toList(),
-                        true);
+                        check.digests().stream()
+                                .map(digest -> getHolding(digest, check.shouldVerify()))
+                                .toList(),
+                        hasLease);
             default -> new Failure(ErrorCode.INVALID_REQUEST, "not a client request");
         };
     }
@@ -151,7 +171,10 @@ final class ScriptedReplica implements RequestHandler {
     private Response readRange(Read read) {
         byte[] content = blobs.get(read.digest());
         if (content == null) {
-            return new Absent(catchUp(read.epoch()), true);
+            return new Absent(catchUp(read.epoch()), hasLease);
+        }
+        if (corruptDigests.contains(read.digest()) && read.maxLength() > 0) {
+            return new Failure(ErrorCode.DAMAGED_COPY, history.getEpoch(), "damaged");
         }
         int endIndex = (int) Math.min(content.length, read.offset() + read.maxLength());
         return new Content(
@@ -171,6 +194,7 @@ final class ScriptedReplica implements RequestHandler {
         if (!Digest.compute(content).equals(digest)) {
             return new Failure(ErrorCode.DIGEST_MISMATCH, epoch, "mismatch");
         }
+        corruptDigests.remove(digest);
         return new Stored(epoch, blobs.put(digest, content) != null);
     }
 
@@ -193,9 +217,15 @@ final class ScriptedReplica implements RequestHandler {
         return content.toByteArray();
     }
 
-    private Holding getHolding(Digest digest) {
+    private Holding getHolding(Digest digest, boolean shouldVerify) {
         if (!blobs.containsKey(digest)) {
             return Holding.ABSENT;
+        }
+        if (shouldVerify && blobs.get(digest).length > Limits.MAX_INLINE_BYTES) {
+            return Holding.HELD;
+        }
+        if (shouldVerify && corruptDigests.contains(digest)) {
+            return Holding.UNKNOWN;
         }
         return isCurrentMember() ? Holding.ACKNOWLEDGED : Holding.HELD;
     }

@@ -1,15 +1,22 @@
 package io.epochstore.client;
 
 import static io.epochstore.client.ScriptedCluster.assertFailed;
+import static io.epochstore.client.ScriptedReplica.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes and existence checks for which the replicas read their copies. */
 class VerificationTest {
@@ -53,6 +60,50 @@ class VerificationTest {
 
         assertFailed(result, ErrorCode.UNAVAILABLE);
         assertThat(cluster.lastLatency).isLessThan(Duration.ofSeconds(14));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 3 * Limits.CHUNK_BYTES})
+    void verifiedCheckRepairsFromAnIntactCopyOrAsksForTheUpload(int size) {
+        Digest repairable = cluster.storeBlob(createContent(1, size), 1, 2, 3);
+        Digest unreadable = cluster.storeBlob(createContent(2, size), 1, 2, 3);
+        cluster.corruptCopies(repairable, 1, 2);
+        cluster.corruptCopies(unreadable, 1, 2, 3);
+        List<Digest> digests = List.of(repairable, unreadable);
+
+        assertThat(cluster.findMissing(digests)).isEqualTo(new ExistenceResult.Checked(List.of(), List.of()));
+        assertThat(verifyDigests(digests).missing()).containsExactly(unreadable);
+        assertThat(cluster.listHolders(repairable)).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void verifiedCheckWaitsForALargeBlob() {
+        Digest digest = cluster.storeBlob(new byte[LARGE_BYTES], 1, 2, 3);
+        delayVerification();
+
+        assertThat(verifyDigests(List.of(digest)).missing()).isEmpty();
+        assertThat(cluster.countRequests(Commit.class)).isEqualTo(3);
+    }
+
+    @Test
+    void verifiedBatchProceedsAtTheRateOfTheDisksAndEndsInAnOutage() {
+        List<Digest> digests = IntStream.range(0, 20_000)
+                .mapToObj(index -> cluster.storeBlob(createContent(index, 8), 1, 2, 3))
+                .toList();
+        cluster.limitRequestRate(CheckDigests.class, 25, 1, 2, 3);
+
+        assertThat(verifyDigests(digests).missing()).isEmpty();
+        assertThat(cluster.lastLatency).isGreaterThan(ClientConfig.DEFAULT_TIMEOUT);
+
+        IntStream.of(1, 2, 3).forEach(nodeId -> cluster.getLoop(nodeId).kill());
+        assertThat(verifyDigests(digests).undecided()).isEqualTo(digests);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofSeconds(16));
+    }
+
+    private ExistenceResult.Checked verifyDigests(List<Digest> digests) {
+        ExistenceResult result =
+                cluster.await(callback -> cluster.client.findMissing(digests, Evidence.CONTENT, callback));
+        return (ExistenceResult.Checked) result;
     }
 
     /** Nodes 1, 2 and 3 take 15, 17 and 19 s to verify a copy for a commit. */

@@ -1,5 +1,6 @@
 package io.epochstore.cli.data;
 
+import io.epochstore.client.Evidence;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
@@ -48,6 +49,9 @@ public final class PutCommand implements Callable<Integer> {
             description = "Send one copy, which a node forwards. Faster if this machine's link is the limit.")
     boolean forwardsWrites;
 
+    @Option(names = "--verify", description = "Skip a file only after the replicas have read their copies of it.")
+    boolean shouldVerify;
+
     @Override
     public Integer call() throws IOException {
         if (jobCount < 1 || jobCount > 64) {
@@ -66,7 +70,8 @@ public final class PutCommand implements Callable<Integer> {
                 ProgressBar bar = new ProgressBar()) {
             long startNanos = System.nanoTime();
             LongAdder doneBytes = new LongAdder();
-            Uploader uploader = new Uploader(client, jobCount, byteCount -> {
+            Evidence evidence = shouldVerify ? Evidence.CONTENT : Evidence.INDEX;
+            Uploader uploader = new Uploader(client, evidence, jobCount, byteCount -> {
                 doneBytes.add(byteCount);
                 bar.showProgress(
                         doneBytes.doubleValue() / totalBytes,

@@ -1,5 +1,6 @@
 package io.epochstore.cli.data;
 
+import io.epochstore.client.Evidence;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
@@ -29,6 +30,7 @@ final class Uploader {
     private static final int CONCURRENT_BATCH_COUNT = 4;
 
     private final EpochstoreClient client;
+    private final Evidence evidence;
     private final Semaphore largeFilePermits;
     private final LongConsumer progressListener;
 
@@ -40,8 +42,9 @@ final class Uploader {
     private record SmallBlob(Digest digest, byte[] content) {}
 
     /** {@code progressListener} receives the size of each completed file, on any thread. */
-    Uploader(EpochstoreClient client, int largeFileJobCount, LongConsumer progressListener) {
+    Uploader(EpochstoreClient client, Evidence evidence, int largeFileJobCount, LongConsumer progressListener) {
         this.client = client;
+        this.evidence = evidence;
         this.largeFilePermits = new Semaphore(largeFileJobCount, true);
         this.progressListener = progressListener;
     }
@@ -67,7 +70,7 @@ final class Uploader {
                 smallBlobs.values().stream().map(SmallBlob::digest).collect(Collectors.toSet());
         if (missingDigests.size() > 1) {
             missingDigests.retainAll(
-                    client.findMissing(List.copyOf(missingDigests)).missing());
+                    client.findMissing(List.copyOf(missingDigests), evidence).missing());
         }
         return batch.stream()
                 .gather(Gatherers.mapConcurrent(BATCH_FILE_COUNT, source -> {

@@ -1,11 +1,13 @@
 package io.epochstore.client.operation;
 
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.operation.ExistenceCheck.Verdict;
 import io.epochstore.core.Digest;
 import io.epochstore.core.message.ErrorCode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,51 +21,87 @@ public final class ExistenceBatch {
     /** The next slice starts this long after the last one, so that other work runs in between. */
     private static final long SLICE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /** A node reads this many small copies well within the timeout of a request. */
+    private static final int VERIFIED_SLICE_DIGEST_COUNT = 128;
+
+    /** More would wait for the disks until their deadlines. */
+    private static final int MAX_RUNNING_VERIFIED_SLICES = 4;
+
+    /** No verified slice starts once this many have timed out. In an outage a batch would otherwise take minutes. */
+    private static final int MAX_FAILED_VERIFIED_SLICES = 8;
+
     private final OperationContext context;
     private final List<Digest> digests;
+    private final Evidence evidence;
     private final Consumer<ExistenceResult> callback;
     private final Verdict[] verdicts;
-    private int remainingCount;
+    private int nextIndex;
+    private int runningSliceCount;
+    private int failedSliceCount;
     private @Nullable Failed authorizationError;
 
-    private ExistenceBatch(OperationContext context, List<Digest> digests, Consumer<ExistenceResult> callback) {
+    private ExistenceBatch(
+            OperationContext context, List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
         this.context = context;
         this.digests = digests;
+        this.evidence = evidence;
         this.callback = callback;
         verdicts = new Verdict[digests.size()];
-        remainingCount = digests.size();
+        Arrays.fill(verdicts, Verdict.UNDECIDED);
     }
 
-    public static void startBatch(OperationContext context, List<Digest> digests, Consumer<ExistenceResult> callback) {
-        ExistenceBatch batch = new ExistenceBatch(context, List.copyOf(digests), callback);
+    public static void startBatch(
+            OperationContext context, List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
+        ExistenceBatch batch = new ExistenceBatch(context, List.copyOf(digests), evidence, callback);
         if (digests.isEmpty()) {
             context.loop.execute(batch::finish);
         } else {
-            batch.startSlice(0);
+            batch.startNextSlice();
         }
     }
 
-    private void startSlice(int startIndex) {
-        int endIndex = Math.min(startIndex + SLICE_DIGEST_COUNT, digests.size());
+    private void startNextSlice() {
+        if (!canStartSlice()) {
+            return;
+        }
+        int startIndex = nextIndex;
+        int digestCount = evidence == Evidence.CONTENT ? VERIFIED_SLICE_DIGEST_COUNT : SLICE_DIGEST_COUNT;
+        nextIndex = Math.min(startIndex + digestCount, digests.size());
+        long startNanos = context.loop.readNanos();
+        runningSliceCount++;
         new ExistenceCheck(
                         context,
-                        digests.subList(startIndex, endIndex),
-                        (sliceVerdicts, cause) -> endSlice(startIndex, sliceVerdicts, cause))
+                        digests.subList(startIndex, nextIndex),
+                        evidence,
+                        (sliceVerdicts, cause) -> endSlice(startIndex, startNanos, sliceVerdicts, cause))
                 .start();
-        if (endIndex < digests.size()) {
-            context.loop.schedule(SLICE_INTERVAL_NANOS, () -> startSlice(endIndex));
+        if (canStartSlice()) {
+            context.loop.schedule(SLICE_INTERVAL_NANOS, this::startNextSlice);
         }
     }
 
-    private void endSlice(int startIndex, List<Verdict> sliceVerdicts, @Nullable Failed cause) {
+    private boolean canStartSlice() {
+        return nextIndex < digests.size()
+                && (evidence == Evidence.INDEX
+                        || (runningSliceCount < MAX_RUNNING_VERIFIED_SLICES
+                                && failedSliceCount < MAX_FAILED_VERIFIED_SLICES));
+    }
+
+    private void endSlice(int startIndex, long startNanos, List<Verdict> sliceVerdicts, @Nullable Failed cause) {
         for (int index = 0; index < sliceVerdicts.size(); index++) {
             verdicts[startIndex + index] = sliceVerdicts.get(index);
         }
         if (cause != null && cause.code() == ErrorCode.UNAUTHORIZED) {
             authorizationError = cause;
         }
-        remainingCount -= sliceVerdicts.size();
-        if (remainingCount == 0) {
+        runningSliceCount--;
+        if (context.loop.readNanos() - startNanos >= context.timeoutNanos
+                && sliceVerdicts.contains(Verdict.UNDECIDED)) {
+            failedSliceCount++;
+        }
+        if (evidence == Evidence.CONTENT && canStartSlice()) {
+            startNextSlice();
+        } else if (runningSliceCount == 0 && !canStartSlice()) {
             finish();
         }
     }

@@ -1,5 +1,6 @@
 package io.epochstore.client.operation;
 
+import io.epochstore.client.Evidence;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * P3: an existence check of up to {@link Limits#MAX_MESSAGE_DIGESTS} digests, with one request to each node concerned. A
  * blob is saved by the same evidence as a write, and missing only by P6. One with too few acknowledgments is written again
- * from a holder.
+ * from a holder. With {@link Evidence#CONTENT}, that write is also what verifies the copies of a large blob.
  */
 final class ExistenceCheck extends LookupOperation {
     /** What is known about one digest. */
@@ -62,6 +63,7 @@ final class ExistenceCheck extends LookupOperation {
     private record Completion(Entry entry, Peer holder) {}
 
     private final List<Entry> entries;
+    private final Evidence evidence;
     private final BiConsumer<List<Verdict>, @Nullable Failed> callback;
     private final Deque<Completion> queuedCompletions = new ArrayDeque<>();
     private final Map<Peer, List<Question>> unsentQuestions = new LinkedHashMap<>();
@@ -72,8 +74,12 @@ final class ExistenceCheck extends LookupOperation {
 
     /** Creates a check whose {@code callback} gets a verdict for each digest and, at the deadline, the cause. */
     ExistenceCheck(
-            OperationContext context, List<Digest> digests, BiConsumer<List<Verdict>, @Nullable Failed> callback) {
+            OperationContext context,
+            List<Digest> digests,
+            Evidence evidence,
+            BiConsumer<List<Verdict>, @Nullable Failed> callback) {
         super(context, context.smallReadTicks);
+        this.evidence = evidence;
         this.callback = callback;
         entries = digests.stream().map(Entry::new).toList();
         remainingCount = entries.size();
@@ -108,6 +114,14 @@ final class ExistenceCheck extends LookupOperation {
         advance();
     }
 
+    /** The verification of a large blob ends by the deadline of its write, which grows with the size. */
+    @Override
+    long getDeadlineNanos() {
+        return evidence == Evidence.CONTENT && runningCompletionCount > 0
+                ? context.loop.readNanos() + context.timeoutNanos
+                : super.getDeadlineNanos();
+    }
+
     @Override
     void handleDeadline(Failure failure) {
         finish(createLookupError(failure));
@@ -139,7 +153,11 @@ final class ExistenceCheck extends LookupOperation {
         if (holder != null) {
             entry.isCompleting = true;
             queuedCompletions.addLast(new Completion(entry, holder));
+        } else if (mayCompleteEarly && answers.isCoverUnattainable()) {
+            // Only an operator can end this state, and the caller's upload need not wait for the deadline.
+            decideEntry(entry, Verdict.UNDECIDED);
         } else if (!answers.isCoveredByAbsent()) {
+            answers.includeFormerHolders();
             queueQuestions(entry, answers, true);
         }
     }
@@ -147,7 +165,7 @@ final class ExistenceCheck extends LookupOperation {
     private void queueQuestions(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
         for (int index = 0; index < answers.route.getPeerCount(); index++) {
             if (answers.getAnswer(index) == Answer.UNASKED && (includesAvoided || !answers.route.isAvoided(index))) {
-                answers.setAnswer(index, Answer.PENDING);
+                answers.markPending(index);
                 unsentQuestions
                         .computeIfAbsent(answers.route.getPeer(index), _ -> new ArrayList<>())
                         .add(new Question(entry, answers, index));
@@ -166,7 +184,7 @@ final class ExistenceCheck extends LookupOperation {
             questions.forEach(question -> digests.add(question.entry().digest));
             peer.sendRequest(
                     Lane.INTERACTIVE,
-                    new CheckDigests(routedEpoch, digests, false),
+                    new CheckDigests(routedEpoch, digests, evidence == Evidence.CONTENT),
                     REQUEST_TIMEOUT_NANOS,
                     response -> handleResponse(questions, response));
         });
@@ -180,19 +198,18 @@ final class ExistenceCheck extends LookupOperation {
         if (isFinished()) {
             return;
         }
-        List<Holding> holdings = null;
-        if (!(response instanceof Holdings(long epoch, List<Holding> reported, _))
-                || reported.size() != questions.size()) {
+        Holdings accepted = null;
+        if (!(response instanceof Holdings reported) || reported.holdings().size() != questions.size()) {
             recordFailure(convertToFailure(response));
-        } else if (checkEpoch(epoch, questions.getFirst().answers().route)) {
-            holdings = reported;
+        } else if (checkEpoch(reported.epoch(), questions.getFirst().answers().route)) {
+            accepted = reported;
         }
         for (int index = 0; index < questions.size(); index++) {
             Question question = questions.get(index);
-            question.answers()
-                    .setAnswer(
-                            question.peerIndex(),
-                            holdings == null ? Answer.FAILED : convertToAnswer(holdings.get(index)));
+            Answer answer = accepted == null
+                    ? Answer.FAILED
+                    : convertToAnswer(accepted.holdings().get(index));
+            question.answers().recordAnswer(question.peerIndex(), answer, accepted != null && accepted.hasLease());
             advanceEntry(question.entry());
         }
         sendRequests();

@@ -34,7 +34,7 @@ abstract class LookupOperation extends Operation {
         if (freshEpoch < routeEpoch
                 && requestedEpoch != routeEpoch
                 && answers.countAnswers(Answer.ABSENT) > 0
-                && (isOverdue() || answers.lacksCurrentMember())) {
+                && (isOverdue() || answers.needsLedgerRead())) {
             requestedEpoch = routeEpoch;
             // A node that has just answered is known to be reachable.
             int startIndex = context.loop.getRandom().nextInt(answers.route.getPeerCount());

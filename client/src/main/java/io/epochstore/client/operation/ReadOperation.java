@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
  *
  * <p>It asks the node that {@link ReplicaSelector} prefers, and one more after each failure or tick. After the first "absent"
- * it asks all healthy nodes of all sets at once. Avoided nodes and then the seeds come last. A read waits while the
- * {@link RequestWindow} of every node is full.
+ * it asks all healthy nodes of all sets at once. If those give neither content nor a cover, it asks the former
+ * holders, the avoided and {@code FAILED} members, and last the seeds. A read waits while the {@link RequestWindow} of
+ * every node is full.
  */
 sealed class ReadOperation extends LookupOperation permits HotRead {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -103,12 +104,12 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private boolean isQueued() {
         return answers != null
                 && (answers.isQueuedWithoutAlternative()
-                        || (hasTimedOut && answers.countAnswers(Answer.ABSENT) == 0 && isEveryNodeAvoided()));
+                        || (hasTimedOut && answers.countAnswers(Answer.ABSENT) == 0 && isEveryMemberAvoided()));
     }
 
-    private boolean isEveryNodeAvoided() {
+    private boolean isEveryMemberAvoided() {
         Route route = context.router.findRoute(query.digest());
-        return route != null && IntStream.range(0, route.getPeerCount()).allMatch(route::isAvoided);
+        return route != null && IntStream.range(0, route.getMemberCount()).allMatch(route::isAvoided);
     }
 
     private void askNodes() {
@@ -119,6 +120,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             } else {
                 leaveQueues();
                 answers = new ReplicaAnswers(route);
+                answers.includeFormerHoldersIfNeeded(preferredHolder);
                 if (!askBestNode(answers)) {
                     joinQueues(answers);
                 }
@@ -142,13 +144,15 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
      * more requests would sustain. So such a request needs the budget for hedges.
      */
     private void failOver(ReplicaAnswers current) {
+        current.includeFormerHoldersIfNeeded(preferredHolder);
         int index = findBestNode(current);
         if (index < 0) {
             joinQueues(current);
         } else if (!current.route.isAvoided(index)
                 || current.countAnswers(Answer.PENDING) == 0
                 || context.router.getHedgePolicy().tryAcquireHedge()) {
-            context.readFailoverCount += current.countAnswers(Answer.UNASKED) < current.route.getPeerCount() ? 1 : 0;
+            int unaskedCount = current.countAnswers(Answer.UNASKED) + current.countAnswers(Answer.EXCLUDED);
+            context.readFailoverCount += unaskedCount < current.route.getPeerCount() ? 1 : 0;
             askNode(current, index);
         }
     }
@@ -207,6 +211,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             current.resetFailures();
         }
         if (isStalled()) {
+            if (!current.isCoveredByAbsent()) {
+                current.includeFormerHolders();
+            }
             askRemainingNodes(current, true);
         } else if (current.countAnswers(Answer.ABSENT) == 0
                 && current.expectsPromptAnswer()
@@ -237,7 +244,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     private void askNode(ReplicaAnswers current, int index) {
         Peer peer = current.route.getPeer(index);
-        current.setAnswer(index, Answer.PENDING);
+        current.markPending(index);
         leaveQueues();
         resumeTicks();
         sendQuery(peer, current.route.getEpoch(), response -> {
@@ -248,8 +255,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             if (response instanceof Absent) {
                 handleAbsentResponse();
             }
-            boolean isAbsent = response instanceof Absent(long epoch, _) && checkEpoch(epoch, current.route);
-            current.setAnswer(index, isAbsent ? Answer.ABSENT : Answer.FAILED);
+            if (response instanceof Absent(long epoch, boolean hasLease) && checkEpoch(epoch, current.route)) {
+                current.recordAnswer(index, Answer.ABSENT, hasLease);
+            } else {
+                current.recordAnswer(index, Answer.FAILED, false);
+            }
             advance();
         });
     }
@@ -257,6 +267,10 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     /** A seed may hold the blob even if the map is stale or missing. Its "absent" proves nothing. */
     private void askSeeds() {
         List<Peer> seeds = context.router.listSeeds();
+        // Without a cover or a ledger majority every miss runs until its deadline, and must not multiply the load.
+        if (askedSeedCount >= seeds.size() && answers != null && answers.countAnswers(Answer.ABSENT) > 0) {
+            return;
+        }
         for (int count = Math.min(seeds.size(), MAX_SEEDS_PER_TICK); count > 0; count--) {
             Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
             if (seed.getWindow(trafficClass).isFull()) {

@@ -5,25 +5,32 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** The nodes that one map names for one partition. Indexes 0 to 2 are the current members. */
+/**
+ * The nodes that may hold blobs of one partition, according to one map. Indexes 0 to 2 are the current members. The members
+ * of previous sets follow, and then the former holders.
+ */
 public final class Route {
     private static final int LIKELY_HOLDER_RANK = 0;
     private static final int CURRENT_MEMBER_RANK = 1;
-    private static final int PREVIOUS_MEMBER_RANK = 2;
+    private static final int NOT_CURRENT_RANK = 2;
     private static final int NOT_LIVE_RANK = 3;
 
     private final ClusterMap map;
     private final Assignment assignment;
     private final Peer[] peers;
     private final int[] ranks;
+    private final int memberCount;
 
     Route(ClusterMap map, Assignment assignment, Function<NodeInfo, Peer> peerLookup) {
         this.map = map;
         this.assignment = assignment;
-        List<Integer> nodeIds = assignment.listNamedNodeIds();
+        List<Integer> nodeIds = new ArrayList<>(assignment.listNamedNodeIds());
+        memberCount = nodeIds.size();
+        nodeIds.addAll(assignment.formerHolderIds());
         peers = new Peer[nodeIds.size()];
         ranks = new int[nodeIds.size()];
         for (int index = 0; index < peers.length; index++) {
@@ -32,7 +39,7 @@ public final class Route {
             if (!node.isLive()) {
                 ranks[index] = NOT_LIVE_RANK;
             } else if (index >= ReplicaSet.SIZE) {
-                ranks[index] = PREVIOUS_MEMBER_RANK;
+                ranks[index] = NOT_CURRENT_RANK;
             } else {
                 ranks[index] = assignment.isFullHolder(node.id()) ? LIKELY_HOLDER_RANK : CURRENT_MEMBER_RANK;
             }
@@ -58,6 +65,15 @@ public final class Route {
 
     public int getPeerCount() {
         return peers.length;
+    }
+
+    /** Returns the number of nodes in all sets, which is the index of the first former holder. */
+    public int getMemberCount() {
+        return memberCount;
+    }
+
+    public NodeInfo getNode(int index) {
+        return map.getNode(peers[index].getNodeId());
     }
 
     public Peer getPeer(int index) {

@@ -90,7 +90,8 @@ public sealed interface BlobRequest extends Request {
     /**
      * Checks up to {@link Limits#MAX_MESSAGE_DIGESTS} digests. Answered by {@link Response.Holdings}.
      *
-     * @param shouldVerify whether a copy counts only after the node has read it
+     * @param shouldVerify whether a copy counts only after the node has read it. One that is too large to read promptly
+     *     is {@link Holding#HELD}, and the client verifies it with a {@link Commit}
      */
     @Tag(15)
     record CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) implements BlobRequest {}

@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.ProtocolClient;
@@ -26,7 +27,7 @@ record FindMissingHandler(EventLoop loop, ProtocolClient client) implements Http
         }
     }
 
-    record FindMissingRequest(@Nullable List<DigestText> digests) {}
+    record FindMissingRequest(@Nullable List<DigestText> digests, boolean verify) {}
 
     record FindMissingResponse(List<String> missing, List<String> undecided) {}
 
@@ -34,14 +35,16 @@ record FindMissingHandler(EventLoop loop, ProtocolClient client) implements Http
     public void handleExchange(HttpExchange exchange) {
         var steps = new OffLoopExchange(loop, exchange);
         steps.runStep(() -> {
-            List<Digest> digests = parseDigests(exchange);
-            return () -> client.findMissing(digests, result -> steps.runLastStep(() -> sendResult(exchange, result)));
+            FindMissingRequest request = exchange.parseJsonBody(FindMissingRequest.class);
+            List<Digest> digests = extractDigests(request);
+            Evidence evidence = request.verify() ? Evidence.CONTENT : Evidence.INDEX;
+            return () -> client.findMissing(
+                    digests, evidence, result -> steps.runLastStep(() -> sendResult(exchange, result)));
         });
     }
 
-    private static List<Digest> parseDigests(HttpExchange exchange) {
-        List<DigestText> digests =
-                exchange.parseJsonBody(FindMissingRequest.class).digests();
+    private static List<Digest> extractDigests(FindMissingRequest request) {
+        List<DigestText> digests = request.digests();
         if (digests == null || digests.contains(null)) {
             throw HttpException.createInvalidRequest("expected {\"digests\": [SHA256, ...]}");
         }

@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
@@ -93,10 +94,10 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
         }
     }
 
-    /** Only a saved blob (P3) loses its action. One copy, or an undecided check, is uploaded again. */
+    /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */
     private void planUploads(Batch batch, List<Digest> digests) {
         Runnable release = batch.exchange().retainResources();
-        client.findMissing(digests, result -> {
+        client.findMissing(digests, Evidence.CONTENT, result -> {
             release.run();
             Set<Digest> missing =
                     new HashSet<>(result instanceof ExistenceResult.Checked checked ? checked.missing() : digests);

@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import io.epochstore.client.BlobSource;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.ProtocolClient;
@@ -45,8 +46,10 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
             receivePut(exchange, digest, epoch);
             return;
         }
+        // The caller may delete its file after a 200, so an index entry is not enough to skip the body.
         client.findMissing(
                 List.of(digest),
+                Evidence.CONTENT,
                 result -> exchange.runGuarded(() -> {
                     if (result instanceof ExistenceResult.Checked checked
                             && checked.missing().isEmpty()) {
