@@ -10,7 +10,9 @@ import io.epochstore.ledger.admin.AdminContext;
 import io.epochstore.ledger.coordinator.Coordinator;
 import io.epochstore.ledger.coordinator.CoordinatorConfig;
 import io.epochstore.ledger.log.LogListener;
+import io.epochstore.ledger.raft.NodeReports;
 import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.WitnessClient;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.Voter;
@@ -30,14 +32,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One ledger member with its three ports. Each port has an event loop of its own, so that neither a thousand storage nodes
- * nor a large admin response can delay a Raft heartbeat.
+ * nor a large admin response can delay a Raft heartbeat. So do the calls for the nodes' marks, with their TLS handshakes.
  */
 public final class LedgerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerProcess.class);
@@ -64,9 +65,13 @@ public final class LedgerProcess implements AutoCloseable {
         NettyEventLoop adminLoop = resources.addResource(new NettyEventLoop("ledger-admin", this::reportCrash));
         MemberClient raftClient = new MemberClient(raftLoop, config.createTransport(raftLoop));
         MemberClient adminClient = new MemberClient(adminLoop, config.createTransport(adminLoop));
+        NettyEventLoop witnessLoop = resources.addResource(new NettyEventLoop("ledger-witness", this::reportCrash));
+        NodeReports nodeReports = new NodeReports(config.clusterId());
+        WitnessClient witnesses =
+                new WitnessClient(new MemberClient(witnessLoop, config.createTransport(witnessLoop)), nodeReports);
 
-        member = resources.addResource(
-                new RaftMember(directory, identity, config.members(), coordinatorLoop, raftClient, new MemberHost()));
+        member = resources.addResource(new RaftMember(
+                directory, identity, config.members(), coordinatorLoop, raftClient, witnesses, new MemberHost()));
         coordinator = new Coordinator(
                 new CoordinatorConfig(identity.clusterId(), identity.partitionBits(), identity.initialSettings()),
                 coordinatorLoop,
@@ -81,7 +86,10 @@ public final class LedgerProcess implements AutoCloseable {
         resources.addResource(RpcServer.start(
                 raftLoop, config.createServerConfig(address.raftPort()), member.createCallHandler(raftLoop)));
         resources.addResource(
-                RpcServer.start(coordinatorLoop, config.createServerConfig(address.rpcPort()), coordinator));
+                RpcServer.start(coordinatorLoop, config.createServerConfig(address.rpcPort()), (request, responder) -> {
+                    nodeReports.observeRequest(request);
+                    coordinator.handleRequest(request, responder);
+                }));
         resources.addResource(new HttpServer(
                 adminAddress,
                 credentials == null ? null : credentials.getHttpsContext(),
@@ -176,13 +184,6 @@ public final class LedgerProcess implements AutoCloseable {
         @Override
         public LogListener getLogListener() {
             return coordinator;
-        }
-
-        @Override
-        public long getReportedNodeEpoch() {
-            return CompletableFuture.supplyAsync(coordinator::getHighestNodeEpoch, coordinatorLoop)
-                    .orTimeout(1, TimeUnit.MINUTES)
-                    .join();
         }
 
         @Override

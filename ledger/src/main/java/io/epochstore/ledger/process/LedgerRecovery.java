@@ -3,7 +3,9 @@ package io.epochstore.ledger.process;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.ledger.raft.DivergenceMarker;
 import io.epochstore.ledger.raft.ratis.OfflineLog;
+import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
@@ -76,6 +78,7 @@ final class LedgerRecovery {
         if (identity == null) {
             throw new IOException("%s is not the data directory of a ledger member".formatted(source));
         }
+        new DivergenceMarker(survivor).requireAbsent();
         return identity;
     }
 
@@ -125,7 +128,9 @@ final class LedgerRecovery {
 
     private long writeLedger(MemberDirectory target, LedgerState state) throws IOException {
         ClusterMap map = state.map();
-        OfflineLog.createLog(target, state);
+        EntryId lastEntry = OfflineLog.createLog(target, state, survey.getMarkedTerm());
+        // Members of the lost ledger that return are then neither admitted nor able to confirm a decision.
+        survey.raiseMarks(lastEntry.toMark());
         Voter voter = Voter.createUnique(config.address());
         // The identity goes last: without it, an interrupted recovery leaves a directory that no member starts on.
         target.writeIdentity(

@@ -29,14 +29,16 @@ final class FreshReads {
     private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
 
     private final RatisReplica replica;
+    private final Proposer proposer;
     private final ReplicatedLog log;
     private final MemberClient client;
     private final BarrierBatcher localBarriers = new BarrierBatcher(this::commitLocalBarrier);
     private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
     private volatile @Nullable RemoteBarrier remoteBarrier;
 
-    FreshReads(RatisReplica replica, ReplicatedLog log, MemberClient client) {
+    FreshReads(RatisReplica replica, Proposer proposer, ReplicatedLog log, MemberClient client) {
         this.replica = replica;
+        this.proposer = proposer;
         this.log = log;
         this.client = client;
     }
@@ -74,7 +76,7 @@ final class FreshReads {
     }
 
     private CompletableFuture<EntryId> commitLocalBarrier() {
-        return replica.proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry);
+        return proposer.proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry);
     }
 
     private CompletableFuture<EntryId> commitLeaderBarrier() {

@@ -62,6 +62,10 @@ final class MembershipChanger {
     /** Swaps in a member that has come back at a voter's address with another disk. */
     void replaceDisk(Voter voter) throws MembershipException {
         List<Voter> current = getStableVoters();
+        if (!collectResponders(List.of(voter.address())).contains(voter)) {
+            throw new MembershipException(
+                    Kind.INVALID_REQUEST, "%s does not answer at %s".formatted(voter.raftId(), voter.address()));
+        }
         List<Voter> next = current.stream()
                 .map(member -> member.address().equals(voter.address()) ? voter : member)
                 .toList();
@@ -79,10 +83,19 @@ final class MembershipChanger {
         return voterSet.voters();
     }
 
-    private List<Voter> collectResponders(List<MemberAddress> addresses) {
-        return client.collectStatuses(addresses, ANSWER_TIMEOUT).stream()
-                .map(MemberStatus::voter)
-                .toList();
+    /** A member whose build cannot write the committed version would stop at its first entry. */
+    private List<Voter> collectResponders(List<MemberAddress> addresses) throws MembershipException {
+        int clusterVersion = replica.getApplied().state().map().clusterVersion();
+        List<MemberStatus> statuses = client.collectStatuses(addresses, ANSWER_TIMEOUT);
+        for (MemberStatus status : statuses) {
+            if (!status.isCaughtUp() && !status.version().supportsVersion(clusterVersion)) {
+                throw new MembershipException(
+                        Kind.INVALID_REQUEST,
+                        "member %s runs %s, but the cluster has committed version %d"
+                                .formatted(status.voter().name(), status.version(), clusterVersion));
+            }
+        }
+        return statuses.stream().map(MemberStatus::voter).toList();
     }
 
     private static Voter getResponder(List<Voter> responders, MemberAddress address) throws MembershipException {

@@ -1,19 +1,19 @@
 package io.epochstore.ledger.raft;
 
-import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;
+import io.epochstore.ledger.raft.quorum.Decision;
+import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.ratis.RatisRpc;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.ratis.RatisSupervisor;
-import io.epochstore.ledger.raft.ratis.VotingGate;
-import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberCallHandler;
 import io.epochstore.ledger.raft.rpc.MemberClient;
@@ -21,6 +21,7 @@ import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.MembershipException;
+import io.epochstore.ledger.raft.rpc.StateChecksum;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.storage.HistoryArchive;
 import io.epochstore.ledger.raft.storage.MemberDirectory;
@@ -32,6 +33,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +48,6 @@ public final class RaftMember implements Closeable {
     /** The process in which the member runs. */
     public interface Host {
         LogListener getLogListener();
-
-        /** Returns the highest epoch that a storage node has reported to this process. */
-        long getReportedNodeEpoch();
 
         /** Serves a request that another member has passed to {@link #forwardRequest}. May block. */
         byte[] handleForwardedRequest(byte[] request);
@@ -65,6 +64,11 @@ public final class RaftMember implements Closeable {
     private final HistoryArchive archive;
     private final RatisRpc rpc;
     private final RatisReplica replica;
+    private final StateChecksums checksums = new StateChecksums();
+    private final DivergenceMarker divergenceMarker;
+    private final DivergenceDetector divergenceDetector;
+    private final MarkConfirmer confirmer;
+    private final Proposer proposer;
     private final ReplicatedLog log;
     private final Admission admission;
     private final FreshReads freshReads;
@@ -72,6 +76,7 @@ public final class RaftMember implements Closeable {
     private final RatisSupervisor supervisor;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-member-", 1).daemon().factory());
+    private volatile @Nullable List<Endpoint> loggedStorageNodes;
 
     /**
      * Creates a member, which does nothing until {@link #start}.
@@ -85,20 +90,27 @@ public final class RaftMember implements Closeable {
             List<MemberAddress> seeds,
             EventLoop coordinatorLoop,
             MemberClient client,
+            WitnessClient witnesses,
             Host host)
             throws IOException {
         this.host = host;
         this.client = client;
+        divergenceMarker = new DivergenceMarker(directory);
+        divergenceMarker.requireAbsent();
         VotingGate gate = new VotingGate();
         archive = new HistoryArchive(directory.getHistoryDirectory());
-        rpc = new RatisRpc(identity.voter(), client, gate);
-        RatisStateMachine stateMachine = new RatisStateMachine(archive, this::acceptApplied, host::terminate);
+        rpc = new RatisRpc(identity.voter(), client, gate, this::confirmDecision);
+        RatisStateMachine stateMachine =
+                new RatisStateMachine(archive, this::acceptApplied, this::verifyChecksum, host::terminate);
         replica = new RatisReplica(identity, directory.getRaftDirectory(), rpc, stateMachine);
-        log = new ReplicatedLog(coordinatorLoop, replica);
-        admission = new Admission(replica, log, gate, client, host::getReportedNodeEpoch, seeds);
-        freshReads = new FreshReads(replica, log, client);
+        divergenceDetector = new DivergenceDetector(replica, client, checksums, divergenceMarker);
+        confirmer = new MarkConfirmer(replica, client, witnesses);
+        proposer = new Proposer(replica, checksums, witnesses::getReportedEpoch);
+        log = new ReplicatedLog(coordinatorLoop, replica, proposer);
+        admission = new Admission(replica, log, gate, client, witnesses, seeds);
+        freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
-        supervisor = new RatisSupervisor(replica, client);
+        supervisor = new RatisSupervisor(replica, client, () -> confirmer.findObstacle() != null);
     }
 
     /** Loads the snapshot and the log. Called before the Raft port opens. */
@@ -109,6 +121,7 @@ public final class RaftMember implements Closeable {
     /** Begins the admission. Called once the Raft port serves {@link #createCallHandler}. */
     public void start() {
         startTask(this::superviseRatis);
+        startTask(proposer::publishChecksums);
         startTask(() -> {
             admission.admitMember();
             completeArchive();
@@ -128,10 +141,13 @@ public final class RaftMember implements Closeable {
         Voter leader = replica.findLeader();
         return new MemberStatus(
                 replica.getSelf(),
+                rpc.getStartId(),
+                ProcessVersion.CURRENT,
                 replica.getVoterSet(),
                 replica.getTerm(),
                 replica.getLastEntry(),
                 replica.getApplied().entry().index(),
+                supervisor.getEarlierAppliedIndex(),
                 replica.isLeader(),
                 leader == null ? null : leader.name(),
                 log.isCaughtUp());
@@ -139,10 +155,31 @@ public final class RaftMember implements Closeable {
 
     /** Returns why the member cannot serve fresh state now, or null if it probably can. */
     public @Nullable String findObstacle() {
-        if (!log.isCaughtUp()) {
+        String confirmationObstacle = confirmer.findObstacle();
+        if (confirmationObstacle != null) {
+            return confirmationObstacle;
+        } else if (!log.isCaughtUp()) {
             return admission.getObstacle();
+        } else if (replica.isLeader()) {
+            return proposer.findObstacle();
         }
         return replica.findLeader() == null ? "the member knows no leader" : null;
+    }
+
+    /**
+     * Returns the addresses of the storage nodes that are not retired. Until the member has caught up they come from its
+     * own log, committed or not, and so are only hints.
+     */
+    public List<Endpoint> listStorageNodes() throws IOException {
+        if (log.isCaughtUp()) {
+            return replica.getApplied().state().map().listEndpoints();
+        }
+        List<Endpoint> endpoints = loggedStorageNodes;
+        if (endpoints == null || endpoints.isEmpty()) {
+            endpoints = replica.getTail().replayLog(Long.MAX_VALUE).map().listEndpoints();
+            loggedStorageNodes = endpoints;
+        }
+        return endpoints;
     }
 
     /** Whether the member has caught up, and has known a leader within the last {@code interval}. */
@@ -197,7 +234,16 @@ public final class RaftMember implements Closeable {
         threads.shutdownNow();
     }
 
+    private void confirmDecision(Decision decision) throws IOException, InterruptedException {
+        confirmer.confirmDecision(decision);
+    }
+
+    private void verifyChecksum(EntryId entry, StateChecksum leaderChecksum) throws IOException {
+        divergenceDetector.verifyChecksum(entry, leaderChecksum);
+    }
+
     private void acceptApplied(AppliedState applied, @Nullable Transition transition) {
+        checksums.recordState(applied.entry().index(), applied.state());
         log.deliverEntry(host.getLogListener(), applied, transition);
         rpc.announceCommit();
         freshReads.abandonBarrierBefore(applied.entry().term());
@@ -205,9 +251,9 @@ public final class RaftMember implements Closeable {
 
     private MemberReply handleCall(MemberRequest request) throws IOException, MembershipException {
         return switch (request) {
-            case MemberRequest.CallRatis call -> new MemberReply.Payload(replica.handleCall(call));
+            case MemberRequest.CallRatis call -> replica.handleCall(call);
             case MemberRequest.GetStatus _ -> getStatus();
-            case MemberRequest.SummarizeLog _ -> summarizeLog();
+            case MemberRequest.SummarizeLog _ -> replica.getTail().summarizeLog();
             case MemberRequest.CommitBarrier _ -> new MemberReply.Barrier(freshReads.serveBarrier());
             case MemberRequest.ReplaceDisk(Voter voter) -> {
                 changer.replaceDisk(voter);
@@ -216,16 +262,16 @@ public final class RaftMember implements Closeable {
             case MemberRequest.Forward(byte[] payload) -> new MemberReply.Payload(host.handleForwardedRequest(payload));
             case MemberRequest.ListHistoryChunks _ -> new MemberReply.ChunkNumbers(archive.listChunkNumbers());
             case MemberRequest.ReadHistoryChunk(long number) -> archive.readChunk(number);
+            case MemberRequest.GetChecksum(long index) ->
+                Objects.requireNonNullElse(
+                        checksums.computeChecksum(index), new MemberReply.Failure("no checksum of index=" + index));
+            case MemberRequest.ReportDivergence(String raftId, String description) -> {
+                if (raftId.equals(replica.getSelf().raftId())) {
+                    host.terminate(divergenceMarker.recordDivergence(description));
+                }
+                yield new MemberReply.Payload(new byte[0]);
+            }
         };
-    }
-
-    private LogSummary summarizeLog() throws IOException {
-        AppliedState replayed = replica.replayLog(Long.MAX_VALUE);
-        List<Endpoint> storageNodes = replayed.state().map().nodes().stream()
-                .filter(node -> node.isLive() && node.state() != NodeState.DRAINED)
-                .map(NodeInfo::endpoint)
-                .toList();
-        return new LogSummary(replayed.entry(), replayed.state().getEpoch(), storageNodes);
     }
 
     /** Copies the history that a snapshot skipped. Returns false if a member that may have more does not answer. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatedLog implements LedgerLog {
     private final EventLoop loop;
     private final RatisReplica replica;
+    private final Proposer proposer;
 
     /** Written on the loop, under this object's monitor. */
     private volatile EntryId deliveredEntry = EntryId.NONE;
@@ -29,9 +30,10 @@ final class ReplicatedLog implements LedgerLog {
     private volatile long catchUpIndex = Long.MAX_VALUE;
     private volatile boolean isCaughtUp;
 
-    ReplicatedLog(EventLoop loop, RatisReplica replica) {
+    ReplicatedLog(EventLoop loop, RatisReplica replica, Proposer proposer) {
         this.loop = loop;
         this.replica = replica;
+        this.proposer = proposer;
     }
 
     @Override
@@ -41,7 +43,7 @@ final class ReplicatedLog implements LedgerLog {
             loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
             return;
         }
-        replica.proposeCommand(command)
+        proposer.proposeCommand(command)
                 .<SubmitResult>thenApply(result -> new SubmitResult.Committed(result.outcome()))
                 .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException
                         ? new SubmitResult.NotLeader()

@@ -6,6 +6,7 @@ import io.epochstore.core.map.MapHistory;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
@@ -41,6 +42,7 @@ final class StubNode implements AutoCloseable {
     private final RpcServer server;
     private volatile Response.Registered registered;
     private volatile ClusterMap map;
+    private volatile HighWaterMark mark = HighWaterMark.NONE;
 
     StubNode(UUID clusterId, String name, List<Endpoint> members) {
         Endpoint endpoint = new Endpoint(name, "127.0.0.1", TestLedger.allocatePort());
@@ -101,6 +103,10 @@ final class StubNode implements AutoCloseable {
         return switch (request) {
             case Request.GetMap getMap -> maps.createUpdate(getMap.afterEpoch());
             case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
+            case Request.RaiseMark raise -> {
+                mark = mark.merge(raise.mark());
+                yield new Response.Mark(registration.storeId(), mark, maps.getEpoch());
+            }
             case Request.GetInventory _ -> new Response.Inventory(maps.getEpoch(), registration.storeId(), List.of());
             case BlobRequest.CheckDigests check ->
                 new Response.Holdings(

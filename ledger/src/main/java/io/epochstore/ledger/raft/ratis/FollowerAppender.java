@@ -1,13 +1,14 @@
 package io.epochstore.ledger.raft.ratis;
 
 import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.Voter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
  *       which Ratis does not restart for a joining member.
  *   <li>It announces a new commit index at once.
  *   <li>It delays the {@link Promotion} of a new member.
+ *   <li>It reports match indexes through the {@link CommitGate}.
  * </ul>
  */
 final class FollowerAppender extends LogAppenderBase {
@@ -50,7 +52,8 @@ final class FollowerAppender extends LogAppenderBase {
     private static final Duration RETRY_DELAY = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(3);
 
     private final RatisRpc rpc;
-    private final Set<FollowerAppender> runningAppenders;
+    private final CommitGate commitGate;
+    private final Voter voter;
     private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isFollowerResponding = true;
 
@@ -59,10 +62,22 @@ final class FollowerAppender extends LogAppenderBase {
             LeaderState leaderState,
             FollowerInfo follower,
             RatisRpc rpc,
-            Set<FollowerAppender> runningAppenders) {
+            CommitGate commitGate) {
         super(division, leaderState, follower);
         this.rpc = rpc;
-        this.runningAppenders = runningAppenders;
+        this.commitGate = commitGate;
+        voter = RatisTypes.toVoter(follower.getPeer());
+    }
+
+    Voter getVoter() {
+        return voter;
+    }
+
+    /** Lets Ratis count the follower's log up to {@code matchIndex}. Called on any thread. */
+    void reportMatchIndex(long matchIndex) {
+        if (getFollower().updateMatchIndex(matchIndex)) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
     }
 
     @Override
@@ -77,7 +92,6 @@ final class FollowerAppender extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
-        runningAppenders.add(this);
         try {
             while (isRunning()) {
                 if (shouldSendAppendEntries()
@@ -88,7 +102,7 @@ final class FollowerAppender extends LogAppenderBase {
                 }
             }
         } finally {
-            runningAppenders.remove(this);
+            commitGate.removeAppender(this);
         }
     }
 
@@ -105,6 +119,7 @@ final class FollowerAppender extends LogAppenderBase {
                 LOG.info("follower={} accepts entries", getFollowerId());
             }
         } catch (IOException e) {
+            commitGate.recordFailure(this);
             if (isFollowerResponding && isRunning()) {
                 isFollowerResponding = false;
                 LOG.warn("follower={} does not accept entries: {}", getFollowerId(), e.getMessage());
@@ -119,13 +134,13 @@ final class FollowerAppender extends LogAppenderBase {
         AppendEntriesRequestProto request = createRequest();
         resetHeartbeatTrigger();
         getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-        CompletableFuture<byte[]> call = rpc.startAppend(request);
+        CompletableFuture<MemberReply.RatisResult> call = rpc.startAppend(request);
         while (request.getEntriesCount() > 0 && !awaitCompletion(call) && isRunning()) {
             AppendEntriesRequestProto heartbeat = getLeaderState()
                     .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
             recordResponse(rpc.appendEntries(heartbeat));
         }
-        handleReply(request, AppendEntriesReplyProto.parseFrom(MemberClient.awaitResult(call)));
+        handleReply(request, MemberClient.awaitResult(call));
     }
 
     /** Replaces {@link #newAppendEntriesRequest}, which fails for good once a purge has interrupted one of its batches. */
@@ -169,7 +184,8 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
-    private void handleReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+    private void handleReply(AppendEntriesRequestProto request, MemberReply.RatisResult result) throws IOException {
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(result.message());
         recordResponse(reply);
         FollowerInfo follower = getFollower();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
@@ -181,9 +197,7 @@ final class FollowerAppender extends LogAppenderBase {
                 ? reply.getMatchIndex()
                 : Math.min(reply.getFollowerCommit(), follower.getNextIndex() - 1);
         follower.updateNextIndex(matchIndex + 1);
-        if (follower.updateMatchIndex(Promotion.limitMatchIndex(request, reply, matchIndex))) {
-            getLeaderState().onFollowerSuccessAppendEntries(follower);
-        }
+        commitGate.recordSuccess(this, result.startId(), Promotion.limitMatchIndex(request, reply, matchIndex));
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
         getLeaderState().onAppendEntriesReply(this, reply);
     }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.ratis;
 
+import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberClient;
@@ -21,13 +22,18 @@ public final class OfflineLog implements Closeable {
     /** A recovered log starts at its epoch times this, far beyond the index of any log that it replaces. */
     private static final long INDEXES_PER_EPOCH = 1 << 16;
 
+    /** Skips the terms that the lost ledger may have used without a mark. */
+    private static final long TERM_MARGIN = 100_000;
+
     private final HistoryArchive archive;
     private final RatisReplica replica;
 
     public OfflineLog(MemberDirectory directory, MemberIdentity identity, MemberClient client) throws IOException {
         archive = new HistoryArchive(directory.getHistoryDirectory());
-        RatisRpc rpc = new RatisRpc(identity.voter(), client, new VotingGate());
-        RatisStateMachine stateMachine = new RatisStateMachine(archive, (applied, transition) -> {}, cause -> {});
+        RatisRpc rpc = new RatisRpc(identity.voter(), client, new VotingGate(), _ -> {
+            throw new IOException("an offline log decides nothing");
+        });
+        RatisStateMachine stateMachine = new RatisStateMachine(archive, (_, _) -> {}, (_, _) -> {}, _ -> {});
         replica = new RatisReplica(identity, directory.getRaftDirectory(), rpc, stateMachine);
         try {
             replica.start();
@@ -38,11 +44,15 @@ public final class OfflineLog implements Closeable {
     }
 
     /**
-     * Creates the Raft storage of a ledger that starts with {@code state}. Its term and index derive from the epoch, so
+     * Creates the Raft storage of a ledger that starts with {@code state}. Its term and index rise with the epoch, so
      * members and nodes prefer it to the lost ledger just as they prefer the epoch.
+     *
+     * @param markedTerm the highest term in the marks of the storage nodes
+     * @return the last entry of the new log
      */
-    public static void createLog(MemberDirectory directory, LedgerState state) throws IOException {
-        EntryId entry = new EntryId(state.getEpoch(), state.getEpoch() * INDEXES_PER_EPOCH);
+    public static EntryId createLog(MemberDirectory directory, LedgerState state, long markedTerm) throws IOException {
+        EntryId entry =
+                new EntryId(Math.max(state.getEpoch(), markedTerm + TERM_MARGIN), state.getEpoch() * INDEXES_PER_EPOCH);
         Path groupDirectory =
                 directory.getRaftDirectory().resolve(state.map().clusterId().toString());
         try (RaftStorage storage = RaftStorage.newBuilder()
@@ -57,11 +67,12 @@ public final class OfflineLog implements Closeable {
             RatisStateMachine.writeSnapshot(snapshotDirectory, new AppliedState(entry, state));
         }
         RecordFile.syncTree(directory.getRaftDirectory());
+        return entry;
     }
 
     /** Returns the last state of the log, committed or not, up to {@code maxEpoch}; or the snapshot's if that is later. */
     public LedgerState replayLog(long maxEpoch) throws IOException {
-        return replica.replayLog(maxEpoch).state();
+        return replica.getTail().replayLog(maxEpoch);
     }
 
     public void copyHistoryTo(MemberDirectory target) throws IOException {

@@ -1,10 +1,8 @@
 package io.epochstore.ledger.raft.ratis;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -26,15 +24,11 @@ final class OrderedMetadataFile implements RaftStorageMetadataFile {
 
     /** Routes the writes of a started {@code division} through an instance. Ratis has no extension point for this. */
     static void installInto(RaftServer.Division division) {
-        RaftLog log = division.getRaftLog();
         RaftStorage storage = division.getRaftStorage();
-        try {
-            Field field = log.getClass().getDeclaredField("storage");
-            field.setAccessible(true);
-            field.set(log, new Storage(storage, new OrderedMetadataFile(storage.getMetadataFile())));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot replace the field storage of " + log.getClass(), e);
-        }
+        RatisTypes.replaceField(
+                division.getRaftLog(),
+                "storage",
+                new Storage(storage, new OrderedMetadataFile(storage.getMetadataFile())));
     }
 
     @Override

@@ -5,23 +5,26 @@ import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.CommandResult;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.Proposal;
 import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.MembershipException;
+import io.epochstore.ledger.raft.rpc.StateChecksum;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.ledger.state.Command;
-import io.epochstore.ledger.state.LedgerState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -39,7 +42,6 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,7 @@ public final class RatisReplica implements Closeable {
                 .setStateMachine(stateMachine)
                 .build();
         division = server.getDivision(groupId);
+        ElectionTimeouts.installInto(division);
     }
 
     /** Loads the snapshot and the log. */
@@ -174,29 +177,43 @@ public final class RatisReplica implements Closeable {
         return last == null || last.getIndex() < appliedEntry.index() ? appliedEntry : RatisTypes.toEntryId(last);
     }
 
-    /** Applies the rest of the log, committed or not, to a private copy of the state, and stops at {@code maxEpoch}. */
-    public AppliedState replayLog(long maxEpoch) throws IOException {
-        AppliedState result = getApplied();
-        RaftLog log = division.getRaftLog();
-        for (LogEntryProto entry; (entry = log.get(result.entry().index() + 1)) != null; ) {
-            LedgerState state = entry.hasStateMachineLogEntry()
-                    ? RatisStateMachine.applyEntry(result.state(), entry).state()
-                    : result.state();
-            if (state.getEpoch() > maxEpoch) {
-                break;
-            }
-            result = new AppliedState(new EntryId(entry.getTerm(), entry.getIndex()), state);
-        }
-        return result;
+    public long getCommitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
     }
 
-    /** Fails with {@link NotAppendedException} if the command has no effect. After any other failure it may commit. */
-    public CompletableFuture<CommandResult> proposeCommand(Command command) {
+    /** Throws {@link IOException} if a snapshot or another leader removes entries while they are read. */
+    public LogTail getTail() throws IOException {
+        EntryId lastEntry = getLastEntry();
+        AppliedState applied = getApplied();
+        List<LogEntryProto> entries = new ArrayList<>();
+        try {
+            for (LogEntryProto entry;
+                    (entry = division.getRaftLog().get(applied.entry().index() + 1 + entries.size())) != null; ) {
+                entries.add(entry);
+            }
+        } catch (IllegalStateException e) {
+            throw new IOException("cannot read the log: " + e.getMessage(), e);
+        }
+        LogTail tail = new LogTail(applied, entries, getVoterSet(), stateMachine);
+        if (tail.getLastEntry().compareTo(lastEntry) < 0) {
+            throw new IOException("the log was truncated or purged while it was read");
+        }
+        return tail;
+    }
+
+    /**
+     * Fails with {@link NotAppendedException} if the command has no effect. After any other failure it may commit.
+     *
+     * @param obstacleFinder called on the appending thread; returns null, or why the command must not be appended
+     */
+    public CompletableFuture<CommandResult> proposeCommand(
+            Command command, @Nullable StateChecksum checksum, Supplier<@Nullable String> obstacleFinder) {
         if (!isLeader()) {
             return CompletableFuture.failedFuture(new NotAppendedException(self.name() + " is not the leader"));
         }
-        return CompletableFuture.completedFuture(command)
-                .thenComposeAsync(this::appendCommand, proposer)
+        return CompletableFuture.completedFuture(
+                        new CommandEntry(command, getApplied().entry().index(), checksum))
+                .thenComposeAsync(entry -> appendCommand(entry, obstacleFinder.get()), proposer)
                 .orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
@@ -233,7 +250,7 @@ public final class RatisReplica implements Closeable {
                 clientId, server.getId(), groupId, CallId.getAndIncrement(), null, COMMIT_TIMEOUT.toMillis()));
     }
 
-    public byte[] handleCall(MemberRequest.CallRatis call) throws IOException {
+    public MemberReply.RatisResult handleCall(MemberRequest.CallRatis call) throws IOException {
         return rpc.handleCall(server, call);
     }
 
@@ -243,8 +260,12 @@ public final class RatisReplica implements Closeable {
         proposer.shutdown();
     }
 
-    private CompletableFuture<CommandResult> appendCommand(Command command) {
-        Proposal proposal = new Proposal(command);
+    private CompletableFuture<CommandResult> appendCommand(CommandEntry entry, @Nullable String obstacle) {
+        if (obstacle != null) {
+            return CompletableFuture.failedFuture(new NotAppendedException(obstacle));
+        }
+        Proposal proposal =
+                new Proposal(entry.encodeEntry(getApplied().state().map().clusterVersion()));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())

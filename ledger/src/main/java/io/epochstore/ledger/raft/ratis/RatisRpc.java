@@ -1,6 +1,8 @@
 package io.epochstore.ledger.raft.ratis;
 
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.raft.quorum.VotingGate;
+import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest.CallRatis;
@@ -12,13 +14,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -33,15 +36,18 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Ratis's messages over the cluster's own RPC, and so under its TLS and its cluster ID check. Every message
- * passes the {@link VotingGate}.
+ * passes the {@link VotingGate}, and every vote or acknowledgment the {@link ElectionGate} or {@link CommitGate}.
  */
 public final class RatisRpc implements RaftServerRpc, ServerFactory {
-    private static final Duration VOTE_TIMEOUT = RatisSettings.MIN_ELECTION_TIMEOUT;
+    private static final Duration PRE_VOTE_TIMEOUT = RatisSettings.MIN_ELECTION_TIMEOUT;
     private static final Duration HEARTBEAT_TIMEOUT = RatisSettings.MAX_ELECTION_TIMEOUT;
 
     /** Covers an fsync on a saturated disk. */
@@ -51,7 +57,12 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
     private final MemberClient client;
     private final VotingGate gate;
     private final Map<RaftPeerId, Voter> votersById = new ConcurrentHashMap<>();
-    private final Set<FollowerAppender> runningAppenders = ConcurrentHashMap.newKeySet();
+    private final DecisionConfirmer confirmer;
+    private final UUID startId = UUID.randomUUID();
+    private final CandidacyDelay candidacyDelay = new CandidacyDelay();
+    private volatile @Nullable RaftServer localServer;
+    private volatile @Nullable CommitGate commitGate;
+    private @Nullable ElectionGate electionGate;
 
     /**
      * Held until a leader's entries are durable. Given an append with the first index of one in progress, as a retry or a
@@ -59,14 +70,19 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
      */
     private final Object logWriteLock = new Object();
 
-    public RatisRpc(Voter self, MemberClient client, VotingGate gate) {
+    public RatisRpc(Voter self, MemberClient client, VotingGate gate, DecisionConfirmer confirmer) {
         this.self = self;
         this.client = client;
         this.gate = gate;
+        this.confirmer = confirmer;
+    }
+
+    public UUID getStartId() {
+        return startId;
     }
 
     /** Serves a call of another member. Blocks until the entries or the vote are durable. */
-    byte[] handleCall(RaftServer server, CallRatis call) throws IOException {
+    MemberReply.RatisResult handleCall(RaftServer server, CallRatis call) throws IOException {
         if (!call.raftId().equals(self.raftId())) {
             throw new IOException("the call is for raftId=%s, and the data directory has raftId=%s"
                     .formatted(call.raftId(), self.raftId()));
@@ -74,14 +90,22 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         MessageLite reply = switch (call.method()) {
             case REQUEST_VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.message());
-                gate.checkCandidate(request);
-                yield server.requestVote(request);
+                checkCandidate(request);
+                RequestVoteReplyProto vote = server.requestVote(request);
+                if (vote.getServerReply().getSuccess()) {
+                    candidacyDelay.recordVote(vote.getTerm());
+                }
+                yield vote;
             }
             case APPEND_ENTRIES -> {
                 AppendEntriesRequestProto request =
                         Promotion.deferElections(server, AppendEntriesRequestProto.parseFrom(call.message()));
                 gate.checkLeader(request.getLeaderTerm());
-                yield Promotion.limitFollowerCommit(server, request, appendToLog(server, request));
+                AppendEntriesReplyProto result = appendToLog(server, request);
+                if (result.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+                    candidacyDelay.recordLeader();
+                }
+                yield Promotion.limitFollowerCommit(server, request, result);
             }
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.message());
@@ -91,7 +115,12 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
                 }
             }
         };
-        return reply.toByteArray();
+        return new MemberReply.RatisResult(startId, reply.toByteArray());
+    }
+
+    private void checkCandidate(RequestVoteRequestProto request) throws IOException {
+        EntryId lastEntry = RatisTypes.toEntryId(TermIndex.valueOf(request.getCandidateLastEntry()));
+        gate.checkCandidate(request.getCandidateTerm(), lastEntry, request.getPreVote());
     }
 
     private AppendEntriesReplyProto appendToLog(RaftServer server, AppendEntriesRequestProto request)
@@ -106,11 +135,14 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
 
     /** Tells the followers the leader's commit index now, not with the next periodic heartbeat. */
     public void announceCommit() {
-        runningAppenders.forEach(FollowerAppender::notifyLogAppender);
+        CommitGate current = commitGate;
+        if (current != null) {
+            current.announceCommit();
+        }
     }
 
     /** Entries use the bulk lane, so that a heartbeat never waits behind them. */
-    CompletableFuture<byte[]> startAppend(AppendEntriesRequestProto request) {
+    CompletableFuture<MemberReply.RatisResult> startAppend(AppendEntriesRequestProto request) {
         boolean isHeartbeat = request.getEntriesCount() == 0;
         // Without a previous entry to compare, Ratis would let the follower commit whatever it has at index 0.
         AppendEntriesRequestProto checkedRequest = request.hasPreviousLog()
@@ -126,21 +158,52 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return AppendEntriesReplyProto.parseFrom(MemberClient.awaitResult(startAppend(request)));
+        return AppendEntriesReplyProto.parseFrom(
+                MemberClient.awaitResult(startAppend(request)).message());
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        gate.checkCandidate(request);
-        Duration timeout = request.getPreVote() ? VOTE_TIMEOUT : WRITE_TIMEOUT;
-        return RequestVoteReplyProto.parseFrom(MemberClient.awaitResult(
-                startCall(request.getServerRequest(), Lane.INTERACTIVE, RatisMethod.REQUEST_VOTE, request, timeout)));
+        RaftRpcRequestProto header = request.getServerRequest();
+        long admittedTerm = gate.getBound().term();
+        if (request.getCandidateTerm() < admittedTerm) {
+            // Ratis adopts the term of a refusal. Otherwise it would need an election for each term that it has
+            // forgotten.
+            return RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RaftRpcReplyProto.newBuilder().setReplyId(header.getReplyId()))
+                    .setTerm(admittedTerm)
+                    .build();
+        }
+        checkCandidate(request);
+        if (request.getPreVote()) {
+            candidacyDelay.checkCandidacy(request.getCandidateTerm());
+            var call = startCall(header, Lane.INTERACTIVE, RatisMethod.REQUEST_VOTE, request, PRE_VOTE_TIMEOUT);
+            return RequestVoteReplyProto.parseFrom(
+                    MemberClient.awaitResult(call).message());
+        }
+        var call = startCall(header, Lane.INTERACTIVE, RatisMethod.REQUEST_VOTE, request, WRITE_TIMEOUT);
+        return getElectionGate(request).awaitVote(getTarget(header), call);
+    }
+
+    private synchronized ElectionGate getElectionGate(RequestVoteRequestProto request) throws IOException {
+        long term = request.getCandidateTerm();
+        if (electionGate == null || electionGate.getTerm() < term) {
+            RaftServer.Division division = Objects.requireNonNull(localServer)
+                    .getDivision(
+                            ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+            electionGate = new ElectionGate(division, term, self, startId, confirmer);
+        } else if (electionGate.getTerm() > term) {
+            throw new IOException("the election of term=%d has ended".formatted(term));
+        }
+        return electionGate;
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(MemberClient.awaitResult(startCall(
-                request.getServerRequest(), Lane.BULK, RatisMethod.INSTALL_SNAPSHOT, request, WRITE_TIMEOUT)));
+        var call =
+                startCall(request.getServerRequest(), Lane.BULK, RatisMethod.INSTALL_SNAPSHOT, request, WRITE_TIMEOUT);
+        return InstallSnapshotReplyProto.parseFrom(
+                MemberClient.awaitResult(call).message());
     }
 
     @Override
@@ -155,12 +218,20 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
     }
 
     @Override
-    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-        return new FollowerAppender(division, leaderState, follower, this, runningAppenders);
+    public synchronized LogAppender newLogAppender(
+            RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+        CommitGate current = commitGate;
+        if (current == null || current.getTerm() != division.getInfo().getCurrentTerm()) {
+            current = new CommitGate(division, self, startId, confirmer);
+            current.start();
+            commitGate = current;
+        }
+        return new FollowerAppender(division, leaderState, follower, this, current);
     }
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        localServer = server;
         return this;
     }
 
@@ -186,11 +257,14 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
-    private CompletableFuture<byte[]> startCall(
+    private Voter getTarget(RaftRpcRequestProto header) {
+        return Objects.requireNonNull(votersById.get(RaftPeerId.valueOf(header.getReplyId())));
+    }
+
+    private CompletableFuture<MemberReply.RatisResult> startCall(
             RaftRpcRequestProto header, Lane lane, RatisMethod method, MessageLite request, Duration timeout) {
-        Voter target = Objects.requireNonNull(votersById.get(RaftPeerId.valueOf(header.getReplyId())));
+        Voter target = getTarget(header);
         CallRatis call = new CallRatis(target.raftId(), method, request.toByteArray());
-        return client.startCall(target.address(), lane, call, MemberReply.Payload.class, timeout)
-                .thenApply(MemberReply.Payload::bytes);
+        return client.startCall(target.address(), lane, call, MemberReply.RatisResult.class, timeout);
     }
 }

@@ -1,11 +1,11 @@
 package io.epochstore.ledger.raft.ratis;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.StateChecksum;
 import io.epochstore.ledger.raft.storage.HistoryArchive;
 import io.epochstore.ledger.raft.storage.RecordFile;
 import io.epochstore.ledger.raft.storage.StateFile;
-import io.epochstore.ledger.state.Command;
-import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.StateMachine;
@@ -40,6 +40,16 @@ public final class RatisStateMachine extends BaseStateMachine {
         void acceptApplied(AppliedState applied, @Nullable Transition transition);
     }
 
+    /** Compares this member's state with the leader's. */
+    public interface ChecksumVerifier {
+        /** Called before {@code entry} is applied, and may block. An exception stops the member. */
+        void verifyChecksum(EntryId entry, StateChecksum leaderChecksum) throws IOException;
+    }
+
+    interface EntryProcessor<T> {
+        T processEntry(CommandEntry content) throws IOException;
+    }
+
     /** The state after {@code entry}. */
     public record AppliedState(EntryId entry, LedgerState state) {}
 
@@ -56,8 +66,8 @@ public final class RatisStateMachine extends BaseStateMachine {
         private final ByteString content;
         private volatile boolean isAppended;
 
-        Proposal(Command command) {
-            content = ByteString.copyFrom(LedgerFormat.encodeCommand(command));
+        Proposal(ByteString content) {
+            this.content = content;
         }
 
         boolean isAppended() {
@@ -73,19 +83,28 @@ public final class RatisStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final HistoryArchive archive;
     private final Observer observer;
+    private final ChecksumVerifier verifier;
     private final Consumer<String> failureHandler;
     private volatile AppliedState applied = new AppliedState(EntryId.NONE, LedgerState.EMPTY);
     private volatile @Nullable Path downloadDirectory;
 
-    public RatisStateMachine(HistoryArchive archive, Observer observer, Consumer<String> failureHandler) {
+    public RatisStateMachine(
+            HistoryArchive archive, Observer observer, ChecksumVerifier verifier, Consumer<String> failureHandler) {
         this.failureHandler = failureHandler;
         this.archive = archive;
         this.observer = observer;
+        this.verifier = verifier;
     }
 
-    static Transition applyEntry(LedgerState state, LogEntryProto entry) {
-        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        return StateMachine.applyCommand(state, LedgerFormat.decodeCommand(command));
+    /** Stops the member if {@code entry} cannot be decoded or processed, since skipping it would change the state. */
+    <T> T processEntry(LogEntryProto entry, EntryProcessor<T> processor) {
+        try {
+            return processor.processEntry(CommandEntry.decodeEntry(entry));
+        } catch (IOException | RuntimeException e) {
+            String cause = "%s cannot apply log index=%d: %s".formatted(ProcessVersion.CURRENT, entry.getIndex(), e);
+            failureHandler.accept(cause);
+            throw new IllegalStateException(cause, e);
+        }
     }
 
     /** Writes a snapshot in the form that Ratis finds and sends to followers. */
@@ -140,15 +159,14 @@ public final class RatisStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto logEntry = transaction.getLogEntry();
         EntryId entry = new EntryId(logEntry.getTerm(), logEntry.getIndex());
-        Transition transition;
-        try {
-            transition = applyEntry(applied.state(), logEntry);
-            archive.archiveWindow(transition.state().recentHistory());
-        } catch (IOException | RuntimeException e) {
-            // Skipping the entry would make this member's state differ from the others'.
-            failureHandler.accept("cannot apply log index=%d: %s".formatted(entry.index(), e));
-            throw new IllegalStateException(e);
-        }
+        Transition transition = processEntry(logEntry, content -> {
+            if (content.checksum() != null) {
+                verifier.verifyChecksum(entry, content.checksum());
+            }
+            Transition result = StateMachine.applyCommand(applied.state(), content.command());
+            archive.archiveWindow(result.state().recentHistory());
+            return result;
+        });
         publishState(new AppliedState(entry, transition.state()), transition);
         return CompletableFuture.completedFuture(new CommandResult(entry, transition.outcome()));
     }

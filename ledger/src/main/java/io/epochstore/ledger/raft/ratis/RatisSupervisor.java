@@ -6,15 +6,19 @@ import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls for two conditions that Ratis does not report. It closes itself after a removal or an internal error, which would
- * leave a process that never answers. And a leader whose disk has stalled keeps sending heartbeats but commits nothing.
+ * Polls for conditions that Ratis does not report. It closes itself after a removal or an internal error, which would
+ * leave a process that never answers. A leader that cannot write its disk, or reach the storage nodes that it needs, keeps
+ * sending heartbeats but commits nothing. And a follower may answer heartbeats but apply nothing.
  */
 public final class RatisSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(RatisSupervisor.class);
@@ -25,14 +29,18 @@ public final class RatisSupervisor {
 
     private final RatisReplica replica;
     private final MemberClient client;
+    private final BooleanSupplier isConfirmationFailing;
+    private final Deque<Long> appliedIndexSamples = new ArrayDeque<>();
+    private volatile long earlierAppliedIndex = -1;
     private volatile long leaderSeenNanos = System.nanoTime();
     private long lastDurableIndex;
     private int stalledPollCount;
     private boolean hasBeenVoter;
 
-    public RatisSupervisor(RatisReplica replica, MemberClient client) {
+    public RatisSupervisor(RatisReplica replica, MemberClient client, BooleanSupplier isConfirmationFailing) {
         this.replica = replica;
         this.client = client;
+        this.isConfirmationFailing = isConfirmationFailing;
     }
 
     public void superviseUntilClosed() throws InterruptedException {
@@ -41,9 +49,15 @@ public final class RatisSupervisor {
                 leaderSeenNanos = System.nanoTime();
             }
             hasBeenVoter |= replica.getVoterSet().isEstablishedVoter(replica.getSelf());
-            checkDisk();
+            checkProgress();
+            sampleAppliedIndex();
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    /** Returns the applied index of at least 5 s ago, or -1. */
+    public long getEarlierAppliedIndex() {
+        return earlierAppliedIndex;
     }
 
     public boolean hasSeenLeaderWithin(Duration interval) {
@@ -69,15 +83,22 @@ public final class RatisSupervisor {
         return !newest.voters().contains(replica.getSelf());
     }
 
-    private void checkDisk() {
+    private void sampleAppliedIndex() {
+        appliedIndexSamples.addLast(replica.getApplied().entry().index());
+        if (appliedIndexSamples.size() > MAX_STALLED_POLLS) {
+            earlierAppliedIndex = appliedIndexSamples.removeFirst();
+        }
+    }
+
+    private void checkProgress() {
         long durableIndex = replica.getDurableIndex();
-        boolean isStalled = replica.isLeader()
-                && durableIndex == lastDurableIndex
-                && replica.getLastEntry().index() > durableIndex;
+        boolean isDiskStalled =
+                durableIndex == lastDurableIndex && replica.getLastEntry().index() > durableIndex;
+        boolean isStalled = replica.isLeader() && (isDiskStalled || isConfirmationFailing.getAsBoolean());
         lastDurableIndex = durableIndex;
         stalledPollCount = isStalled ? stalledPollCount + 1 : 0;
         if (stalledPollCount >= MAX_STALLED_POLLS) {
-            LOG.warn("stepping down: the log is not durable beyond index={}", durableIndex);
+            LOG.warn("stepping down: nothing commits, durableIndex={}, isDiskStalled={}", durableIndex, isDiskStalled);
             try {
                 replica.stepDown();
             } catch (IOException e) {

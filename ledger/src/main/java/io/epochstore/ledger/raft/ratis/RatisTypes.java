@@ -4,6 +4,7 @@ import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -11,11 +12,22 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** Conversions between Ratis's types and the ledger's own. */
+/** Conversions between Ratis's types and the ledger's own, and access to Ratis's private fields. */
 final class RatisTypes {
     private static final long VERSIONS_PER_TERM = 1L << 32;
 
     private RatisTypes() {}
+
+    static void replaceField(Object target, String fieldName, Object value) {
+        try {
+            Field field = target.getClass().getDeclaredField(fieldName);
+            field.setAccessible(true);
+            field.set(target, value);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "cannot replace the field %s of %s".formatted(fieldName, target.getClass()), e);
+        }
+    }
 
     static EntryId toEntryId(TermIndex termIndex) {
         return new EntryId(termIndex.getTerm(), termIndex.getIndex());

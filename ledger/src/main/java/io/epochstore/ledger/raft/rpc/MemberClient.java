@@ -47,7 +47,8 @@ public final class MemberClient {
         }
     }
 
-    private CompletableFuture<Response> sendRequest(Endpoint target, Lane lane, Request request, Duration timeout) {
+    /** Any failure completes the result with a {@link Response.Failure}. */
+    public CompletableFuture<Response> sendRequest(Endpoint target, Lane lane, Request request, Duration timeout) {
         CompletableFuture<Response> response = new CompletableFuture<>();
         loop.execute(() -> transport.sendRequest(target, lane, request, timeout.toNanos(), response::complete));
         return response.completeOnTimeout(

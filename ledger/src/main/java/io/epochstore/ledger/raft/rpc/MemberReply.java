@@ -4,6 +4,7 @@ import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
+import java.util.UUID;
 
 /** The payload of a {@link Response.MemberResult}. */
 public sealed interface MemberReply
@@ -11,6 +12,8 @@ public sealed interface MemberReply
                 HistoryChunk,
                 MemberReply.ChunkNumbers,
                 LogSummary,
+                StateChecksum,
+                MemberReply.RatisResult,
                 MemberReply.Failure,
                 MemberReply.Payload,
                 MemberReply.Barrier {
@@ -25,6 +28,10 @@ public sealed interface MemberReply
     /** An empty entry that was appended after the request arrived, and is committed. */
     @Tag(3)
     record Barrier(EntryId entry) implements MemberReply {}
+
+    /** A Ratis protocol buffer from the process with {@code startId}. */
+    @Tag(8)
+    record RatisResult(UUID startId, byte[] message) implements MemberReply {}
 
     @Tag(6)
     record ChunkNumbers(List<Long> numbers) implements MemberReply {}

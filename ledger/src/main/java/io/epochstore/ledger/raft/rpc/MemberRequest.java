@@ -8,7 +8,7 @@ import io.epochstore.core.codec.Tag;
 public sealed interface MemberRequest {
     Codec<MemberRequest> CODEC = Codecs.derive(MemberRequest.class);
 
-    /** A Ratis protocol buffer for the voter {@code raftId}. Answered by {@link MemberReply.Payload}. */
+    /** A Ratis protocol buffer for the voter {@code raftId}. Answered by {@link MemberReply.RatisResult}. */
     @Tag(1)
     record CallRatis(String raftId, RatisMethod method, byte[] message) implements MemberRequest {}
 
@@ -46,4 +46,12 @@ public sealed interface MemberRequest {
     /** Answered by {@link HistoryChunk}. */
     @Tag(8)
     record ReadHistoryChunk(long chunkNumber) implements MemberRequest {}
+
+    /** Answered by {@link StateChecksum}. */
+    @Tag(9)
+    record GetChecksum(long index) implements MemberRequest {}
+
+    /** Tells the voter {@code raftId} that its state differs from that of a majority. Answered by an empty payload. */
+    @Tag(10)
+    record ReportDivergence(String raftId, String description) implements MemberRequest {}
 }

@@ -1,22 +1,35 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.version.ProcessVersion;
+import java.util.Collection;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a member says about itself.
  *
+ * @param startId differs at each start of the process, and so whenever the disk may have been exchanged
+ * @param earlierAppliedIndex its applied index of at least 5 s ago, or -1
  * @param leaderName null if it knows no leader
  * @param isCaughtUp whether it is a voter that has applied an entry committed after its start
  */
 @Tag(4)
 public record MemberStatus(
         Voter voter,
+        UUID startId,
+        ProcessVersion version,
         VoterSet voterSet,
         long term,
         EntryId lastEntry,
         long appliedIndex,
+        long earlierAppliedIndex,
         boolean isLeader,
         @Nullable String leaderName,
         boolean isCaughtUp)
-        implements MemberReply {}
+        implements MemberReply {
+    /** Whether this member has yet to apply an entry that one of {@code statuses} applied at least 5 s ago. */
+    public boolean isLagging(Collection<MemberStatus> statuses) {
+        return statuses.stream().anyMatch(status -> status.earlierAppliedIndex > appliedIndex);
+    }
+}

@@ -35,6 +35,19 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
         return Majority.isJointMajority(voters, oldVoters, group::contains);
     }
 
+    /**
+     * Whether {@code group} shares two voters with every majority, so that one of them has an intact disk: 3 of 3, 3 of 4,
+     * 4 of 5. A sole voter is exempt.
+     */
+    public boolean isSupermajority(Collection<Voter> group) {
+        return isSupermajority(voters, group) && (oldVoters.isEmpty() || isSupermajority(oldVoters, group));
+    }
+
+    private static boolean isSupermajority(List<Voter> members, Collection<Voter> group) {
+        long count = members.stream().filter(group::contains).count();
+        return count > 0 && count >= Math.min(members.size(), Math.ceilDiv(members.size(), 2) + 1);
+    }
+
     private static List<Endpoint> toEndpoints(List<Voter> members) {
         return members.stream().map(voter -> voter.address().getRpcEndpoint()).toList();
     }

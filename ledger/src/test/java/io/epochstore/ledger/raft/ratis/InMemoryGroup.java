@@ -7,11 +7,11 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberCallHandler;
 import io.epochstore.ledger.raft.rpc.MemberClient;
-import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.net.NettyEventLoop;
@@ -67,6 +67,7 @@ public final class InMemoryGroup implements AutoCloseable {
     private volatile CompletableFuture<Void> followerFlush = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> followerApplication = CompletableFuture.completedFuture(null);
     private volatile Supplier<@Nullable SnapshotInfo> appenderSnapshot = () -> null;
+    private volatile DecisionConfirmer confirmer = _ -> {};
     private volatile CallFilter filter = (sender, target, lane) -> sender.equals(FIRST_NAME);
 
     public InMemoryGroup(Path directory) throws IOException {
@@ -85,6 +86,10 @@ public final class InMemoryGroup implements AutoCloseable {
 
     public void setFilter(CallFilter newFilter) {
         filter = newFilter;
+    }
+
+    void setConfirmer(DecisionConfirmer newConfirmer) {
+        confirmer = newConfirmer;
     }
 
     /** Has {@code supplier} answer whenever the leader's appender for the follower {@code name} looks for a snapshot. */
@@ -184,7 +189,7 @@ public final class InMemoryGroup implements AutoCloseable {
             RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, never);
         }
         VotingGate gate = new VotingGate();
-        gate.setBound(new VotingGate.Bound(0, EntryId.NONE));
+        gate.addBound(new VotingGate.Bound(0, EntryId.NONE));
         Transport transport = (target, lane, request, timeoutNanos, handler) -> {
             if (handlers.containsKey(target.name()) && filter.isDelivered(voter.name(), target.name(), lane)) {
                 handlers.get(target.name()).handleRequest(request, handler);
@@ -192,7 +197,8 @@ public final class InMemoryGroup implements AutoCloseable {
                 loop.schedule(timeoutNanos, () -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped")));
             }
         };
-        RatisRpc rpc = new RatisRpc(voter, new MemberClient(loop, transport), gate);
+        RatisRpc rpc = new RatisRpc(
+                voter, new MemberClient(loop, transport), gate, decision -> confirmer.confirmDecision(decision));
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RatisTypes.toPeer(voter).getId())
                 .setGroup(RaftGroup.valueOf(
@@ -227,8 +233,7 @@ public final class InMemoryGroup implements AutoCloseable {
                     }
                 })
                 .build();
-        MemberCallHandler.Service service =
-                call -> new MemberReply.Payload(rpc.handleCall(server, (MemberRequest.CallRatis) call));
+        MemberCallHandler.Service service = call -> rpc.handleCall(server, (MemberRequest.CallRatis) call);
         handlers.put(voter.name(), new MemberCallHandler(loop, Thread::startVirtualThread, service));
         return server;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
+import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
@@ -98,7 +99,7 @@ class MemberLifeCycleTest {
     void doesNotCountAsRemovedIfItsAdditionIsOverwritten() throws Exception {
         try (RatisReplica replica = createReplica()) {
             replica.start();
-            var supervisor = new RatisSupervisor(replica, client);
+            var supervisor = new RatisSupervisor(replica, client, () -> false);
             LogEntryProto.Builder joint = createConfigurationEntry(1, List.of(leader, member)).toBuilder();
             joint.getConfigurationEntryBuilder()
                     .addOldPeers(RatisTypes.toPeer(leader).getRaftPeerProto());
@@ -119,17 +120,21 @@ class MemberLifeCycleTest {
     private RatisReplica createReplica() throws IOException {
         HistoryArchive archive = new HistoryArchive(Files.createDirectory(directory.resolve("history")));
         return new RatisReplica(
-                identity, directory.resolve("raft"), rpc, new RatisStateMachine(archive, (_, _) -> {}, _ -> {}));
+                identity,
+                directory.resolve("raft"),
+                rpc,
+                new RatisStateMachine(archive, (_, _) -> {}, (_, _) -> {}, _ -> {}));
     }
 
     private RatisRpc createRpc() {
         VotingGate gate = new VotingGate();
-        gate.setBound(new VotingGate.Bound(0, EntryId.NONE));
-        return new RatisRpc(member, client, gate);
+        gate.addBound(new VotingGate.Bound(0, EntryId.NONE));
+        return new RatisRpc(member, client, gate, _ -> {});
     }
 
     private void sendAppend(RaftServer server, long nextIndex, List<LogEntryProto> entries) throws IOException {
-        byte[] reply = rpc.handleCall(server, createAppend(TERM, nextIndex, entries));
+        byte[] reply =
+                rpc.handleCall(server, createAppend(TERM, nextIndex, entries)).message();
         assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
                 .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
     }

@@ -1,0 +1,90 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.ledger.raft.quorum.AdmissionRule;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine;
+import io.epochstore.ledger.raft.rpc.StateChecksum;
+import io.epochstore.ledger.state.Command;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends the leader's commands with its state checksum, unless a storage node has shown its log to be outdated. Thread-safe. */
+final class Proposer {
+    private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+    private static final Duration MIN_CHECKSUM_INTERVAL = Duration.ofMillis(250);
+
+    /** A checksum encodes the whole state. Pausing this many times as long limits that to 5% of a core on each member. */
+    private static final int CHECKSUM_PAUSE_FACTOR = 19;
+
+    private static final Duration MAX_CHECKSUM_INTERVAL = Duration.ofSeconds(2);
+
+    private final RatisReplica replica;
+    private final StateChecksums checksums;
+    private final LongSupplier reportedNodeEpoch;
+
+    Proposer(RatisReplica replica, StateChecksums checksums, LongSupplier reportedNodeEpoch) {
+        this.replica = replica;
+        this.checksums = checksums;
+        this.reportedNodeEpoch = reportedNodeEpoch;
+    }
+
+    /** See {@link RatisReplica#proposeCommand}. Does not block. */
+    CompletableFuture<RatisStateMachine.CommandResult> proposeCommand(Command command) {
+        return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findObstacle);
+    }
+
+    /** Returns why this member must decide nothing, or null. May replay the log. */
+    @Nullable
+    String findObstacle() {
+        long nodeEpoch = reportedNodeEpoch.getAsLong();
+        try {
+            // A follower may apply and publish an epoch before the leader does.
+            if (nodeEpoch > replica.getApplied().state().getEpoch()) {
+                AdmissionRule.checkNodeEpoch(
+                        nodeEpoch, replica.getTail().replayLog(Long.MAX_VALUE).getEpoch());
+            }
+            return null;
+        } catch (IOException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    /** While this member leads, follows each change of the state with an entry that carries its checksum. Never returns. */
+    void publishChecksums() throws InterruptedException {
+        StateChecksum published = null;
+        long publishedTerm = 0;
+        while (true) {
+            long elapsedNanos = 0;
+            if (replica.isLeader()) {
+                long startNanos = System.nanoTime();
+                StateChecksum checksum =
+                        checksums.computeChecksum(replica.getApplied().entry().index());
+                elapsedNanos = System.nanoTime() - startNanos;
+                if (checksum != null
+                        && (published == null
+                                || published.value() != checksum.value()
+                                || publishedTerm != replica.getTerm())) {
+                    try {
+                        publishedTerm = proposeCommand(new Command.Barrier())
+                                .get()
+                                .entry()
+                                .term();
+                        published = checksum;
+                    } catch (ExecutionException e) {
+                        LOG.debug("the checksum was not committed", e);
+                    }
+                }
+            }
+            Thread.sleep(Duration.ofNanos(Math.clamp(
+                    CHECKSUM_PAUSE_FACTOR * elapsedNanos,
+                    MIN_CHECKSUM_INTERVAL.toNanos(),
+                    MAX_CHECKSUM_INTERVAL.toNanos())));
+        }
+    }
+}

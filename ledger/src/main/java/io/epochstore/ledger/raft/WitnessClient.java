@@ -1,0 +1,100 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.core.message.HighWaterMark;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.raft.quorum.Confirmation;
+import io.epochstore.ledger.raft.quorum.Decision;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.LogSummary.Witness;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A member's access to the marks and epochs of the storage nodes. Thread-safe; its calls block. */
+public final class WitnessClient {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Covers an fsync on a busy disk. */
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A mark goes to this many write quorums, and to the other nodes only if those have not stored it in time. */
+    private static final int FIRST_ROUND_QUORUM_COUNT = 2;
+
+    private static final Duration FIRST_ROUND_TIMEOUT = Duration.ofMillis(250);
+
+    private final MemberClient client;
+    private final NodeReports reports;
+
+    public WitnessClient(MemberClient client, NodeReports reports) {
+        this.client = client;
+        this.reports = reports;
+    }
+
+    /** Returns the highest epoch in a registration or heartbeat that this process has received. */
+    long getReportedEpoch() {
+        return reports.getHighestEpoch();
+    }
+
+    /** Returns the answers of those {@code witnesses} that respond. */
+    List<Response.Mark> readMarks(List<Witness> witnesses) {
+        return client
+                .askNodes(listEndpoints(witnesses), new Request.RaiseMark(HighWaterMark.NONE), READ_TIMEOUT)
+                .stream()
+                .filter(Response.Mark.class::isInstance)
+                .map(Response.Mark.class::cast)
+                .toList();
+    }
+
+    /** Returns once a write quorum has stored the mark of {@code decision}, or throws {@link IOException}. */
+    Confirmation raiseMarks(Decision decision, LogSummary log) throws IOException, InterruptedException {
+        Confirmation confirmation = new Confirmation(decision, log);
+        Request request = new Request.RaiseMark(decision.mark());
+        List<Endpoint> endpoints = listEndpoints(log.witnesses());
+        int firstRoundSize =
+                FIRST_ROUND_QUORUM_COUNT * log.witnessSets().getLast().getWriteQuorum();
+        int sentCount = Math.min(firstRoundSize, endpoints.size());
+        BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+        sendRequests(endpoints.subList(0, sentCount), request, responses);
+        for (int receivedCount = 0; receivedCount < endpoints.size() && !confirmation.hasWriteQuorum(); ) {
+            Response response = receivedCount < sentCount
+                    ? responses.poll(FIRST_ROUND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                    : null;
+            if (response == null) {
+                sendRequests(endpoints.subList(sentCount, endpoints.size()), request, responses);
+                sentCount = endpoints.size();
+                continue;
+            }
+            receivedCount++;
+            if (response instanceof Response.Mark answer) {
+                confirmation.recordMark(answer);
+            }
+        }
+        confirmation.checkWriteQuorum();
+        return confirmation;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure arrives as a response.
+    private void sendRequests(List<Endpoint> endpoints, Request request, BlockingQueue<Response> responses) {
+        for (Endpoint endpoint : endpoints) {
+            client.sendRequest(endpoint, Lane.INTERACTIVE, request, WRITE_TIMEOUT)
+                    .thenAccept(responses::add);
+        }
+    }
+
+    /** Includes the address of a node that has moved, since the log can learn it only once the ledger decides again. */
+    private List<Endpoint> listEndpoints(List<Witness> witnesses) {
+        return witnesses.stream()
+                .flatMap(witness -> Stream.concat(
+                        Stream.of(witness.endpoint()), Stream.ofNullable(reports.findEndpoint(witness.storeId()))))
+                .distinct()
+                .toList();
+    }
+}

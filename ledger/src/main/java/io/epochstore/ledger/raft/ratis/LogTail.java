@@ -1,0 +1,102 @@
+package io.epochstore.ledger.raft.ratis;
+
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.LogSummary.Witness;
+import io.epochstore.ledger.raft.rpc.VoterSet;
+import io.epochstore.ledger.raft.rpc.WitnessSet;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.StateMachine;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** The entries that a member had yet to apply at one moment, committed or not. They are replayed on a private state. */
+public final class LogTail {
+    private final AppliedState applied;
+    private final List<LogEntryProto> entries;
+    private final VoterSet voterSet;
+    private final RatisStateMachine stateMachine;
+
+    LogTail(AppliedState applied, List<LogEntryProto> entries, VoterSet voterSet, RatisStateMachine stateMachine) {
+        this.applied = applied;
+        this.entries = entries;
+        this.voterSet = voterSet;
+        this.stateMachine = stateMachine;
+    }
+
+    /** Returns the last state up to {@code maxEpoch}, or the applied one if that is later. */
+    public LedgerState replayLog(long maxEpoch) {
+        LedgerState state = applied.state();
+        for (LogEntryProto entry : entries) {
+            LedgerState next = applyEntry(state, entry);
+            if (next.getEpoch() > maxEpoch) {
+                break;
+            }
+            state = next;
+        }
+        return state;
+    }
+
+    public LogSummary summarizeLog() {
+        long committedIndex = findCommittedIndex();
+        LedgerState state = applied.state();
+        List<List<NodeInfo>> witnessLists = new ArrayList<>(List.of(listWitnesses(state)));
+        for (LogEntryProto entry : entries) {
+            state = applyEntry(state, entry);
+            if (entry.getIndex() <= committedIndex) {
+                witnessLists.clear();
+            }
+            witnessLists.add(listWitnesses(state));
+        }
+        List<WitnessSet> newestFirst = witnessLists.reversed().stream()
+                .map(nodes ->
+                        new WitnessSet(nodes.stream().map(NodeInfo::storeId).toList()))
+                .distinct()
+                .toList();
+        Map<UUID, NodeInfo> nodesByStoreId = new LinkedHashMap<>();
+        witnessLists.forEach(nodes -> nodes.forEach(node -> nodesByStoreId.put(node.storeId(), node)));
+        List<Witness> witnesses = nodesByStoreId.values().stream()
+                // The order of the random store IDs spreads the first nodes over the racks.
+                .sorted(Comparator.comparing((NodeInfo node) -> !node.isLive()).thenComparing(NodeInfo::storeId))
+                .map(node -> new Witness(node.storeId(), node.endpoint()))
+                .toList();
+        return new LogSummary(
+                getLastEntry(),
+                voterSet,
+                state.map().clusterVersion(),
+                state.getEpoch(),
+                newestFirst.reversed(),
+                witnesses);
+    }
+
+    EntryId getLastEntry() {
+        return entries.isEmpty() ? applied.entry() : RatisTypes.toEntryId(TermIndex.valueOf(entries.getLast()));
+    }
+
+    private long findCommittedIndex() {
+        return entries.stream()
+                .filter(LogEntryProto::hasStateMachineLogEntry)
+                .mapToLong(entry -> stateMachine.processEntry(entry, CommandEntry::committedIndex))
+                .reduce(applied.entry().index(), Math::max);
+    }
+
+    private LedgerState applyEntry(LedgerState state, LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry()
+                ? stateMachine
+                        .processEntry(entry, content -> StateMachine.applyCommand(state, content.command()))
+                        .state()
+                : state;
+    }
+
+    private static List<NodeInfo> listWitnesses(LedgerState state) {
+        return state.map().nodes().stream().filter(WitnessSet::isWitness).toList();
+    }
+}
