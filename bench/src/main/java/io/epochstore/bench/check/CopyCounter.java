@@ -73,7 +73,7 @@ public final class CopyCounter {
     }
 
     private void countCopies(int nodeId, Response response, List<Integer> indexes, int[] copyCounts) {
-        if (response instanceof Response.Holdings(long _, List<Holding> holdings, _)) {
+        if (response instanceof Response.Holdings(long _, List<Holding> holdings, boolean _)) {
             for (int position = 0; position < holdings.size(); position++) {
                 Holding holding = holdings.get(position);
                 if (holding == Holding.HELD || holding == Holding.ACKNOWLEDGED) {

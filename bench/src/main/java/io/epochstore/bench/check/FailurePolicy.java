@@ -4,7 +4,6 @@ import io.epochstore.bench.RunClock;
 import io.epochstore.bench.blob.BlobCatalog;
 import io.epochstore.bench.blob.KnownBlob;
 import io.epochstore.bench.workload.Action;
-import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -39,7 +38,7 @@ public final class FailurePolicy {
         }
         SortedSet<Long> instants = maps.listChanges(faults, operation.startNanos() - GRACE_NANOS, operation.endNanos());
         for (KnownBlob blob : operation.verdict().blobs()) {
-            if (instants.stream().noneMatch(nanos -> hasCause(operation, blob.digest(), nanos))
+            if (instants.stream().noneMatch(nanos -> hasCause(operation, blob, nanos))
                     || (operation.kind().isRead() && hasReachableCopy(operation, blob))) {
                 return false;
             }
@@ -47,15 +46,15 @@ public final class FailurePolicy {
         return true;
     }
 
-    private boolean hasCause(FailedOperation operation, Digest digest, long nanos) {
+    private boolean hasCause(FailedOperation operation, KnownBlob blob, long nanos) {
         Predicate<String> isSilent = name -> !isReachable(operation.instanceIndex(), name, nanos, nanos);
         boolean hasMajority =
                 ledgerCount - ledgerNames.stream().filter(isSilent).count() > ledgerCount / 2;
-        if (!hasMajority && operation.kind().isWrite()) {
+        if (!hasMajority && (operation.kind().isWrite() || blob.isAbsent())) {
             return true;
         }
         ClusterMap map = maps.getMapAt(nanos);
-        Assignment assignment = map.getAssignment(map.getPartition(digest));
+        Assignment assignment = map.getAssignment(map.getPartition(blob.digest()));
         Predicate<NodeInfo> isImpaired = node -> isSilent.test(node.name()) || isCatchingUp(node, assignment, nanos);
         return Stream.concat(Stream.of(assignment.current()), assignment.previous().stream())
                 .map(set -> set.listNodeIds().stream()
@@ -67,9 +66,10 @@ public final class FailurePolicy {
 
     /** Only a restarted node counts. A new member of an ordinary move does not, or one crash would excuse failures. */
     private boolean isCatchingUp(NodeInfo node, Assignment assignment, long nanos) {
-        return !assignment.isFullHolder(node.id())
-                && assignment.previous().stream()
-                        .anyMatch(set -> set.contains(node.id()) && node.hasRestartedSince(set))
+        return assignment.previous().stream()
+                        .anyMatch(set -> set.contains(node.id())
+                                && node.hasRestartedSince(set)
+                                && assignment.getSyncedEpoch(node.id()) < set.endEpoch())
                 && hasFault(node.name(), Fault::stopsProcess, Long.MIN_VALUE, nanos);
     }
 

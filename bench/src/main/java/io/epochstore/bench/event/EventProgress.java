@@ -13,6 +13,7 @@ final class EventProgress {
 
     final CountDownLatch completion = new CountDownLatch(1);
     volatile List<String> names = List.of();
+    volatile List<String> declaredLostNames = List.of();
     volatile @Nullable Long startNanos;
     volatile @Nullable Long acceptedNanos;
     volatile @Nullable Long endNanos;
@@ -42,7 +43,8 @@ final class EventProgress {
                 toSeconds(acceptedNanos),
                 start == null || end == null ? null : toSeconds(end - start),
                 isExpected,
-                outcome);
+                outcome,
+                declaredLostNames);
     }
 
     private static @Nullable Double toSeconds(@Nullable Long nanos) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param startS when the event started, after waiting for its label; null if it never did
  * @param acceptedS when the ledger accepted it; null for a fault
  * @param durationS from the start to the end; null if it did not end
+ * @param declaredLost the nodes that the runner had to declare lost for a {@code retire}
  */
 public record EventResult(
         String action,
@@ -19,4 +20,5 @@ public record EventResult(
         @Nullable Double acceptedS,
         @Nullable Double durationS,
         boolean expected,
-        String outcome) {}
+        String outcome,
+        List<String> declaredLost) {}

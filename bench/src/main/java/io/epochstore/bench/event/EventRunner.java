@@ -199,10 +199,17 @@ public final class EventRunner implements AutoCloseable {
         if (progress.event.isRefusalExpected()) {
             return "refused: " + activeOperator.requireRefusal(action, progress.names, chooseMemberForRefusal());
         }
-        String operationId = activeOperator.submitUntilAccepted(action, progress.names, progress::setOutcome);
+        LossDeclarer declarer = new LossDeclarer(activeOperator, clock, faults, progress);
+        String operationId = activeOperator.submitUntilAccepted(action, progress.names, error -> {
+            progress.outcome = "not accepted: %s %s".formatted(error.getCode(), error.getMessage());
+            declarer.observeResponse(error.getBody());
+        });
         progress.acceptedNanos = clock.readNanos();
         progress.acceptance.countDown();
-        activeOperator.waitUntilDone(operationId, progress::setOutcome);
+        activeOperator.waitUntilDone(operationId, operation -> {
+            progress.outcome = operation.toString();
+            declarer.observeResponse(operation);
+        });
         return "done";
     }
 

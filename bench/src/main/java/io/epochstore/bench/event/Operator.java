@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
 
 /** Sends operator events to the admin API. Its waits end only by an interrupt. Thread-safe. */
 public final class Operator {
@@ -28,8 +29,8 @@ public final class Operator {
         this.memberClients = memberClients;
     }
 
-    /** Repeats the request until it is accepted, and returns the operation's ID. */
-    public String submitUntilAccepted(Action action, List<String> names, Consumer<String> progressListener) {
+    /** Repeats the request until it is accepted, and returns the operation's ID. Each error goes to {@code errorListener}. */
+    public String submitUntilAccepted(Action action, List<String> names, Consumer<AdminException> errorListener) {
         String idempotencyKey = UUID.randomUUID().toString();
         boolean isOutcomeUnknown = false;
         while (true) {
@@ -40,7 +41,7 @@ public final class Operator {
                 }
                 isOutcomeUnknown = false;
             } catch (AdminException e) {
-                progressListener.accept("not accepted: %s %s".formatted(e.getCode(), e.getMessage()));
+                errorListener.accept(e);
                 isOutcomeUnknown = e.getCode().equals(AdminException.OUTCOME_UNKNOWN)
                         || (isOutcomeUnknown && !e.getCode().equals(AdminException.UNSAFE));
             }
@@ -52,13 +53,22 @@ public final class Operator {
     }
 
     /** Waits until the operation is done, or throws a {@link BenchException} if it ends otherwise. */
-    public void waitUntilDone(String operationId, Consumer<String> progressListener) {
+    public void waitUntilDone(String operationId, Consumer<JsonNode> progressListener) {
         Operation operation = admin.waitForOperation(
-                operationId,
-                UNLIMITED,
-                progress -> progressListener.accept(progress.document().toString()));
+                operationId, UNLIMITED, progress -> progressListener.accept(progress.document()));
         if (operation.state() != Operation.State.DONE) {
             throw new BenchException("ended as %s", operation.document());
+        }
+    }
+
+    /** Sends one declaration of loss, and returns whether it was accepted. */
+    boolean tryDeclareLoss(List<String> names) {
+        try {
+            return admin.submitOperation(createRequest(OperationType.DECLARE_LOSS, names))
+                            .state()
+                    != Operation.State.REFUSED;
+        } catch (AdminException e) {
+            return false;
         }
     }
 
@@ -77,6 +87,10 @@ public final class Operator {
     }
 
     private static OperationRequest createRequest(Action action, List<String> names) {
-        return OperationRequest.of(OperationType.valueOf(action.name()), names).withReason("benchmark");
+        return createRequest(OperationType.valueOf(action.name()), names);
+    }
+
+    private static OperationRequest createRequest(OperationType type, List<String> names) {
+        return OperationRequest.of(type, names).withReason("benchmark");
     }
 }

@@ -134,6 +134,9 @@ public final class TextReport {
                     event.outcome().equals("done")
                             ? ""
                             : (event.expected() ? "  " : "  UNEXPECTED ") + event.outcome());
+            if (!event.declaredLost().isEmpty()) {
+                appendLine("  declared lost, because a cover was missing: %s", String.join(" ", event.declaredLost()));
+            }
         }
     }
 

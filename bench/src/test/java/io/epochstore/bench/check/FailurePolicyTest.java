@@ -29,14 +29,19 @@ class FailurePolicyTest {
     }
 
     @Test
-    void permitsOnlyWritesWithoutMajorityUntilFiveSecondsLater() {
+    void permitsOnlyWritesAndMissesWithoutMajorityUntilFiveSecondsLater() {
         addFault(Action.KILL, Set.of(), "ledger-1", "ledger-2");
 
         assertThat(isPermitted(OperationKind.PUT, PRELOADED, 8)).isFalse();
         assertThat(isPermitted(OperationKind.PUT, PRELOADED, 9.5)).isTrue();
         assertThat(isPermitted(OperationKind.PUT, PRELOADED, 24.9)).isTrue();
         assertThat(isPermitted(OperationKind.PUT, PRELOADED, 25.1)).isFalse();
-        assertThat(isPermitted(OperationKind.GET, ABSENT, 12)).isFalse();
+        for (OperationKind kind : List.of(OperationKind.GET, OperationKind.FIND_MISSING)) {
+            assertThat(isPermitted(kind, ABSENT, 8)).isFalse();
+            assertThat(isPermitted(kind, ABSENT, 12)).isTrue();
+            assertThat(isPermitted(kind, ABSENT, 25.1)).isFalse();
+            assertThat(isPermitted(kind, PRELOADED, 12)).isFalse();
+        }
     }
 
     @Test

@@ -22,9 +22,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs events against an admin API that refuses a number of requests, and whose operations end when the test says so. */
 class EventRunnerTest {
@@ -37,16 +40,21 @@ class EventRunnerTest {
     private final AtomicInteger submissionCount = new AtomicInteger();
     private volatile int refusalCount;
     private volatile String operationState = "done";
+    private volatile List<String> blockers = List.of();
     private HttpServer server;
 
     @BeforeEach
     void startServer() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("declare_loss")) {
+                refusalCount = 0;
+                operationState = "done";
+            }
             boolean isRefused =
                     exchange.getRequestMethod().equals("POST") && submissionCount.incrementAndGet() <= refusalCount;
             String body = isRefused
-                    ? "{\"code\": \"UNSAFE\"}"
-                    : "{\"id\": \"1\", \"state\": \"%s\"}".formatted(operationState);
+                    ? "{\"code\": \"UNSAFE\", \"blockers\": %s}".formatted(blockers)
+                    : "{\"id\": \"1\", \"state\": \"%s\", \"blockers\": %s}".formatted(operationState, blockers);
             exchange.sendResponseHeaders(isRefused ? 409 : 200, body.length());
             exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
             exchange.close();
@@ -83,6 +91,32 @@ class EventRunnerTest {
         runner.finishEvents(0);
         assertThat(runner.listResults()).extracting(EventResult::expected).containsExactly(false, true, false, false);
         assertThat(submissionCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "kill, true, NO_COVER, true",
+        "kill, false, NO_COVER, true",
+        "kill, true, NO_COVER TOO_FEW_COPIES, false",
+        "restart, true, NO_COVER, false"
+    })
+    void declaresLossOnlyOfKilledNodesAndOnlyForAMissingCover(
+            String fault, boolean isRefused, String blockerCodes, boolean isDeclarationExpected)
+            throws InterruptedException {
+        refusalCount = isRefused ? Integer.MAX_VALUE : 0;
+        operationState = "blocked";
+        blockers = Stream.of(blockerCodes.split(" ", -1))
+                .map(code -> "{\"code\": \"%s\"}".formatted(code))
+                .toList();
+
+        EventRunner runner =
+                startEvents("{'at_s': 0, 'action': '%s', 'label': 'a'}, {'at_s': 0, 'action': 'retire', 'select': 'a'}"
+                        .formatted(fault));
+        runner.finishEvents(RunClock.toNanos(isDeclarationExpected ? 60 : 7));
+
+        EventResult retirement = runner.listResults().getLast();
+        assertThat(retirement.expected()).isEqualTo(isDeclarationExpected);
+        assertThat(retirement.declaredLost()).isEqualTo(isDeclarationExpected ? List.of("node-0") : List.of());
     }
 
     @Test

@@ -13,7 +13,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadParserTest {
     @ParameterizedTest
-    @CsvSource({"churn, 12, 3", "fleet, 14, 20", "large, 3, 2"})
+    @CsvSource({
+        "churn, 12, 3",
+        "fleet, 14, 20",
+        "large, 3, 2",
+        "misses, 0, 0",
+        "duplicates-small, 0, 0",
+        "duplicates-large, 0, 0"
+    })
     void parsesShippedWorkloads(String name, int eventCount, int spareCount) {
         Workload workload = WorkloadParser.parseFile(Path.of("../workloads", name + ".json"));
 
