@@ -16,12 +16,15 @@ import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Move;
+import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
+import io.epochstore.simulator.driver.Recovery;
 import io.epochstore.testkit.SimulatedNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,6 +64,11 @@ final class ScriptedSchedule {
     private final Cluster cluster;
     private final Transport writer;
     private final Map<String, Digest> blobs = new TreeMap<>();
+
+    /** The second process of A is {@code A2}. */
+    private final Map<String, StorageMachine> machines = new TreeMap<>();
+
+    private boolean mayDeclareLoss = true;
     private SimulatedNetwork.MessageFilter permittedMessages = (_, _, _) -> false;
     private Set<Integer> permittedReporterIds = Set.of();
     private int readerCount;
@@ -98,7 +106,10 @@ final class ScriptedSchedule {
         cluster.log.setCommandFilter(this::filterCommand);
         submitOperation(OperationType.ADD, List.of("D", "E", "F"));
         environment.scheduler.runFor(Duration.ofSeconds(2));
-        cluster.listMachines().forEach(StorageMachine::takeBackup);
+        for (StorageMachine machine : cluster.listMachines()) {
+            machines.put(machine.getName(), machine);
+            machine.getDirectory().takeBackup();
+        }
         Runnable removeFilter = environment.addFilter(this::isHeldBack);
         for (String step : steps.split(",", -1)) {
             environment.trace(() -> "step " + step.strip());
@@ -108,11 +119,18 @@ final class ScriptedSchedule {
         }
         removeFilter.run();
         cluster.log.setCommandFilter(command -> command);
+        environment.network.healPartitions();
+        machines.forEach((name, machine) -> {
+            if (machines.containsKey(name + "2")) {
+                cluster.removeDuplicate(machine);
+            }
+        });
+        new Recovery(cluster, simulation.checkers, simulation.operator, mayDeclareLoss).awaitConvergence(() -> true);
         simulation.recoverAndAudit(() -> true);
     }
 
     private void runStep(String verb, List<String> arguments) {
-        StorageMachine machine = cluster.getMachine(arguments.getFirst());
+        StorageMachine machine = machines.get(arguments.getFirst());
         String object = arguments.getLast();
         switch (verb) {
             case "write" -> sendWrite(machine, object, 0);
@@ -122,9 +140,8 @@ final class ScriptedSchedule {
                 sendWrite(machine, object, 0);
                 machine.resetDiskLatency();
             }
-            case "adopt" -> arguments.forEach(name -> adoptMap(cluster.getMachine(name)));
-            case "pull" ->
-                pullLog(machine.getEndpoint(), cluster.getMachine(object).getEndpoint());
+            case "adopt" -> arguments.forEach(name -> adoptMap(machines.get(name)));
+            case "pull" -> pullLog(machine.getEndpoint(), machines.get(object).getEndpoint());
             case "report" -> {
                 permittedReporterIds = Set.of(getNode(machine).id());
                 environment.scheduler.runFor(Duration.ofSeconds(2));
@@ -141,17 +158,40 @@ final class ScriptedSchedule {
             case "crash" -> restartProcess(machine, () -> machine.stop(StorageMachine.StopKind.POWER_LOSS));
             case "wipe" -> restartProcess(machine, machine::wipeDisk);
             case "rollback" -> restartProcess(machine, machine::restoreBackup);
-            case "register" -> registerNode(machine);
+            case "destroy" -> {
+                machine.destroy();
+                mayDeclareLoss = false;
+            }
+            case "duplicate" ->
+                machines.put(machine.getName() + "2", cluster.duplicateMachine(machine, object.equals("clone")));
+            case "isolate" ->
+                environment.network.partition(
+                        arguments.stream()
+                                .map(name -> machines.get(name).getEndpoint())
+                                .toList(),
+                        cluster.log.listEndpoints());
+            case "register" -> registerNode(machine, () -> getReportedEpoch(machine) > 0);
+            case "beginregister" ->
+                registerNode(machine, () -> getNode(machine).endpoint().equals(machine.getEndpoint()));
+            case "up" -> changeHealth(machine, NodeHealth.UP);
             case "reregister" -> repeatRegistration(getNode(machine));
             case "down" -> changeHealth(machine, NodeHealth.DOWN);
             case "fail" -> List.of(NodeHealth.DOWN, NodeHealth.FAILED).forEach(health -> changeHealth(machine, health));
             case "maintain" -> submitOperation(OperationType.MAINTENANCE, arguments);
             case "retire" -> submitOperation(OperationType.RETIRE, arguments);
-            case "declare" -> submitOperation(OperationType.DECLARE_LOSS, arguments);
-            case "move" -> applyMove(Move.Kind.REBALANCE, machine, cluster.getMachine(object));
+            case "declare" -> {
+                submitOperation(OperationType.DECLARE_LOSS, arguments);
+                environment.scheduler.runUntil(
+                        () -> cluster.log.getState().listActiveOperations().stream()
+                                        .noneMatch(Operation::isAwaitingFence)
+                                && ReplacementGate.listDeclaredGates(cluster.log.getState())
+                                        .isEmpty(),
+                        RETRY_TIME);
+            }
+            case "move" -> applyMove(Move.Kind.REBALANCE, machine, machines.get(object));
             case "substitute" -> {
-                applyMove(Move.Kind.SUBSTITUTE, machine, cluster.getMachine(object));
-                applyMove(Move.Kind.BACKFILL, cluster.getMachine(object), cluster.getMachine(object));
+                applyMove(Move.Kind.SUBSTITUTE, machine, machines.get(object));
+                applyMove(Move.Kind.BACKFILL, machines.get(object), machines.get(object));
             }
             default -> throw new IllegalArgumentException("unknown verb=" + verb);
         }
@@ -160,13 +200,14 @@ final class ScriptedSchedule {
     private boolean isHeldBack(Endpoint source, Endpoint target, Object message) {
         boolean isControlled = message instanceof SyncRequest
                 || message instanceof LedgerRequest.Register
-                || (message instanceof Response.MapUpdate && cluster.findMachine(target.name()) != null);
+                || (message instanceof Response.MapUpdate && cluster.findMachine(target) != null);
         return isControlled && !permittedMessages.isDropped(source, target, message);
     }
 
     private Command filterCommand(Command command) {
         return switch (command) {
-            case Command.RegisterNodes _, Command.CompleteOperation _ -> command;
+            case Command.RegisterNodes _, Command.CompleteOperation _, Command.ConfirmLoss _, Command.OpenGates _ ->
+                command;
             case Command.ApplyReports reports ->
                 new Command.ApplyReports(
                         reports.timeMillis(),
@@ -219,12 +260,12 @@ final class ScriptedSchedule {
         machine.start();
     }
 
-    private void registerNode(StorageMachine machine) {
+    private void registerNode(StorageMachine machine, BooleanSupplier isDone) {
         permitMessages(
                 (source, target, message) -> message instanceof LedgerRequest.Register
                         ? source.equals(machine.getEndpoint())
                         : message instanceof Response.MapUpdate && target.equals(machine.getEndpoint()),
-                () -> machine.getNode().getReportedEpoch() > 0,
+                isDone,
                 RETRY_TIME);
     }
 
@@ -257,7 +298,7 @@ final class ScriptedSchedule {
         Move move = new Move(
                 kind, 0, current.startEpoch(), slot, getNode(replacement).id());
         NavigableMap<Integer, Long> adoptedEpochs =
-                mapNodeIds(node -> cluster.getMachine(node.name()).getNode().getReportedEpoch());
+                mapNodeIds(node -> getReportedEpoch(cluster.getMachine(node.name())));
         cluster.log.injectCommand(new Command.ApplyMoves(0, List.of(move), adoptedEpochs));
     }
 
@@ -269,7 +310,7 @@ final class ScriptedSchedule {
 
     private void readBlobs() {
         cluster.listMachines().stream()
-                .map(machine -> machine.getNode().getReportedEpoch())
+                .map(ScriptedSchedule::getReportedEpoch)
                 .filter(epoch -> epoch > 0)
                 .distinct()
                 .forEach(epoch -> blobs.values().forEach(digest -> startRead(epoch, digest)));
@@ -284,6 +325,10 @@ final class ScriptedSchedule {
                 .filter(machine -> machine.holdsCopy(digest))
                 .forEach(holder -> environment.network.blockLink(reader.getEndpoint(), holder.getEndpoint()));
         reader.getBlob(digest, _ -> {});
+    }
+
+    private static long getReportedEpoch(StorageMachine machine) {
+        return machine.isRunning() ? machine.getNode().getReportedEpoch() : 0;
     }
 
     private NodeInfo getNode(StorageMachine machine) {

@@ -9,10 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The network between simulated processes, with its faults. Links are identified by the names of their endpoints. */
+/** The network between simulated processes, with its faults. Two processes of one name have separate links. */
 public final class SimulatedNetwork {
     /** Selects messages to drop. A message is a {@link Request}, a {@link Response} or the bytes of a datagram. */
     public interface MessageFilter {
@@ -21,13 +22,14 @@ public final class SimulatedNetwork {
 
     private record Address(String host, int port) {}
 
-    private record Link(String sourceName, String targetName) {}
+    private record Link(Endpoint source, Endpoint target) {}
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Map<Address, SimulatedTransport> transports = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
-    private final Set<String> isolatedNames = new HashSet<>();
+    private final Set<Endpoint> isolatedEndpoints = new HashSet<>();
+    private final List<BiPredicate<Endpoint, Endpoint>> linkRules = new ArrayList<>();
     private final List<NetworkObserver> observers = new ArrayList<>();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
     private MessageFilter filter = (source, target, message) -> false;
@@ -67,7 +69,7 @@ public final class SimulatedNetwork {
 
     /** Drops what {@code source} sends to {@code target} from now on, responses included. */
     public void blockLink(Endpoint source, Endpoint target) {
-        blockedLinks.add(new Link(source.name(), target.name()));
+        blockedLinks.add(new Link(source, target));
     }
 
     /** Blocks both directions between every member of {@code side} and every member of {@code otherSide}. */
@@ -80,25 +82,36 @@ public final class SimulatedNetwork {
         sources.forEach(source -> targets.forEach(target -> blockLink(source, target)));
     }
 
-    /** Removes all blocked links. Isolated endpoints stay isolated. */
+    /** Blocks each link whose source and target satisfy {@code rule}, until the returned action runs. */
+    public Runnable blockLinks(BiPredicate<Endpoint, Endpoint> rule) {
+        linkRules.add(rule);
+        return () -> linkRules.remove(rule);
+    }
+
+    /** Undoes {@link #blockLink} and the partitions. Isolation and the rules of {@link #blockLinks} stay. */
     public void healPartitions() {
         blockedLinks.clear();
     }
 
     /** Silently drops all traffic from and to {@code endpoint} until {@link #reconnect}. */
     public void isolate(Endpoint endpoint) {
-        isolatedNames.add(endpoint.name());
+        isolatedEndpoints.add(endpoint);
     }
 
     public void reconnect(Endpoint endpoint) {
-        isolatedNames.remove(endpoint.name());
+        isolatedEndpoints.remove(endpoint);
     }
 
     /** Whether no partition or isolation drops what {@code source} sends to {@code target}. */
     public boolean isLinkOpen(Endpoint source, Endpoint target) {
-        return !isolatedNames.contains(source.name())
-                && !isolatedNames.contains(target.name())
-                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source.name(), target.name())));
+        for (int index = 0; index < linkRules.size(); index++) {
+            if (linkRules.get(index).test(source, target)) {
+                return false;
+            }
+        }
+        return (isolatedEndpoints.isEmpty()
+                        || !(isolatedEndpoints.contains(source) || isolatedEndpoints.contains(target)))
+                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, target)));
     }
 
     Scheduler getScheduler() {

@@ -13,6 +13,7 @@ import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.CopyFault;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import java.util.HashMap;
@@ -20,17 +21,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/** Compares what the ledger believes with the copies that are on the disks: I2, I3, I4 and the synced epochs. */
+/** Compares what the ledger believes with the copies that are on the disks: I2, I3 and the synced epochs. */
 final class CopyChecker implements ClusterListener {
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
 
-    /** The ledger's epoch when each machine last lost copies. */
-    private final Map<StorageMachine, Long> diskLossEpochs = new HashMap<>();
+    /** The ledger's epoch when each node last lost copies. */
+    private final Map<String, Long> diskLossEpochs = new HashMap<>();
 
     private Set<Integer> safeToStopIds = Set.of();
-    private long lastDiskLossEpoch;
 
     CopyChecker(Cluster cluster, SavedBlobs savedBlobs) {
         this.cluster = cluster;
@@ -47,31 +48,17 @@ final class CopyChecker implements ClusterListener {
     }
 
     @Override
-    public void observeDiskLoss(StorageMachine machine, boolean isDetectable) {
-        lastDiskLossEpoch = cluster.getMap().epoch();
-        diskLossEpochs.put(machine, lastDiskLossEpoch);
+    public void observeCopyFault(String nodeName, Predicate<Digest> isAffected, CopyFault fault) {
+        diskLossEpochs.put(nodeName, cluster.getMap().epoch());
     }
 
     @Override
     public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
-        cluster.environment.countPath(digests.isEmpty() ? "node.release_of_cursors" : "node.release");
-        ClusterMap ownMap = Objects.requireNonNull(machine.getNode().findMap());
-        // A copy that is destroyed after its confirmation is the same as one destroyed after the release.
-        boolean mayHaveLostConfirmedCopy =
-                lastDiskLossEpoch >= ownMap.getAssignment(partition).current().startEpoch();
-        for (Digest digest : digests) {
-            SavedBlob blob = savedBlobs.findSaved(digest);
-            if (blob != null && !blob.isLost) {
-                Invariant.RELEASE.require(
-                        mayHaveLostConfirmedCopy || listHolders(blob).size() >= ReplicaSet.SIZE,
-                        () -> "%s released %s, which leaves holders=%s".formatted(machine, blob, listHolders(blob)));
-                checkBlob(blob);
-            }
-        }
+        digests.stream().map(savedBlobs::findSaved).filter(Objects::nonNull).forEach(this::checkBlob);
     }
 
     private void checkBlob(SavedBlob blob) {
-        if (blob.isLost) {
+        if (blob.exceedsFailureModel()) {
             return;
         }
         ClusterMap map = cluster.getMap();
@@ -98,7 +85,7 @@ final class CopyChecker implements ClusterListener {
     }
 
     private void checkSafeToStop(SavedBlob blob, NodeInfo node, List<NodeInfo> holders) {
-        boolean hasAcknowledged = blob.acknowledgers.contains(cluster.getMachine(node.name()));
+        boolean hasAcknowledged = blob.acknowledgers.contains(node.name());
         long liveCount = holders.stream()
                 .filter(holder -> holder.isLive() && !(hasAcknowledged && hasStoppedBefore(holder, node)))
                 .count();
@@ -117,7 +104,7 @@ final class CopyChecker implements ClusterListener {
     /** The ledger cannot know of a disk loss until the node registers again, so until then the node counts. */
     private boolean isPresumedHolder(NodeInfo node, SavedBlob blob) {
         StorageMachine machine = cluster.getMachine(node.name());
-        return machine.holdsCopy(blob.digest) || diskLossEpochs.getOrDefault(machine, 0L) >= node.incarnation();
+        return machine.holdsCopy(blob.digest) || diskLossEpochs.getOrDefault(node.name(), 0L) >= node.incarnation();
     }
 
     private List<StorageMachine> listHolders(SavedBlob blob) {

@@ -11,19 +11,17 @@ import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Checks the ledger's decisions: one history, one replacement at a time, and the admission of removals. */
@@ -33,9 +31,6 @@ public final class LedgerChecker implements ClusterListener {
 
     /** For each partition, the set that its last replacement superseded. */
     private final Map<Integer, ReplicaSet> replacedSets = new HashMap<>();
-
-    /** For each partition, the end of the last gate that only a declared loss opened. */
-    private final Map<Integer, List<ReplicaSet>> bypassedGates = new HashMap<>();
 
     private final Map<OperationRequest, Long> requestNanos = new HashMap<>();
     private final Set<OperationRequest> acceptedRequests = new HashSet<>();
@@ -56,20 +51,6 @@ public final class LedgerChecker implements ClusterListener {
         checkRefusal(request);
     }
 
-    /**
-     * Whether a read that starts now with a map of {@code epoch} precedes a gate that a declaration of loss opened although
-     * all of its members are running on an older map, and {@code blob} was saved after it. They can convince the reader that
-     * its map is fresh. The failure model excludes that declaration.
-     */
-    public boolean precedesFalselyOpenedGate(SavedBlob blob, long epoch) {
-        return bypassedGates.getOrDefault(cluster.getMap().getPartition(blob.getDigest()), List.of()).stream()
-                .filter(gate -> epoch < gate.endEpoch() && gate.endEpoch() <= blob.epoch)
-                .anyMatch(gate -> gate.listNodeIds().stream()
-                        .map(cluster::getMachine)
-                        .allMatch(machine -> machine.isRunning()
-                                && adoptedEpochs.getOrDefault(machine.getName(), 0L) < gate.endEpoch()));
-    }
-
     @Override
     public void observeAdoption(StorageMachine machine, ClusterMap map) {
         Invariant.ORDERED_HISTORY.require(
@@ -86,21 +67,17 @@ public final class LedgerChecker implements ClusterListener {
         Invariant.ORDERED_HISTORY.require(
                 delta == null ? map.equals(oldMap) : map.epoch() == oldMap.epoch() + 1,
                 () -> "%s changed the map without the next epoch".formatted(command));
-        if (command instanceof Command.SubmitOperation submit
-                && transition.outcome() instanceof Outcome.Decided(Operation operation)
-                && operation.id() > oldState.lastOperationId()) {
-            checkDecision(oldMap, submit.request(), operation);
-        }
+
         if (delta != null && oldMap.hasPlacement()) {
             delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
             checkRemovedNodes(map);
         }
     }
 
-    private void checkDecision(ClusterMap oldMap, OperationRequest request, Operation operation) {
-        if (operation.state() == OperationState.REFUSED) {
-            return;
-        }
+    @Override
+    public void observeAcceptance(LedgerState oldState, Operation operation) {
+        ClusterMap oldMap = oldState.map();
+        OperationRequest request = operation.request();
         acceptedRequests.add(request);
         checkRefusal(request);
         Long startNanos = requestNanos.get(request);
@@ -118,7 +95,8 @@ public final class LedgerChecker implements ClusterListener {
                 .map(entry -> map.getNode(entry.nodeId()))
                 .filter(node ->
                         node.isLive() && !(isMaintenance && operation.nodeIds().contains(node.id())))
-                .filter(node -> cluster.getMachine(node.name()).hasRunSince(startNanos))
+                .filter(node -> Objects.requireNonNull(cluster.findMachine(node.endpoint()))
+                        .hasRunSince(startNanos))
                 .count();
         Invariant.SAFE_REMOVAL.require(
                 copyCount >= SafetyCheck.MIN_LIVE_COPIES,
@@ -155,7 +133,7 @@ public final class LedgerChecker implements ClusterListener {
             return true;
         }
         cluster.environment.countPath("ledger.gate_bypassed");
-        bypassedGates.computeIfAbsent(partition, _ -> new ArrayList<>()).add(gate);
+
         return members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
     }
 

@@ -14,30 +14,31 @@ import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.NetworkObserver;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Checks what storage nodes say, whether or not the message arrives: acknowledgments, reads and reported epochs. */
 final class MessageChecker implements NetworkObserver, ClusterListener {
-    private record Link(String nodeName, String memberName) {}
+    private record Link(Endpoint node, Endpoint member) {}
 
-    private record Release(StorageMachine machine, int partition) {}
+    private static final long MAX_LEASE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
+    private final KnownHolders knownHolders;
     private final Map<StorageMachine, Long> reportedEpochs = new HashMap<>();
     private final Map<Link, Long> probeNanos = new HashMap<>();
-    private final Map<Release, Long> releaseNanos = new HashMap<>();
 
     /** For each machine, when it adopted each epoch as a registered node. */
     private final Map<StorageMachine, NavigableMap<Long, Long>> adoptionNanos = new HashMap<>();
 
-    MessageChecker(Cluster cluster, SavedBlobs savedBlobs) {
+    MessageChecker(Cluster cluster, SavedBlobs savedBlobs, KnownHolders knownHolders) {
         this.cluster = cluster;
         this.savedBlobs = savedBlobs;
+        this.knownHolders = knownHolders;
     }
 
     @Override
@@ -50,46 +51,43 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
     }
 
     @Override
-    public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
-        releaseNanos.put(new Release(machine, partition), cluster.environment.readNanos());
-    }
-
-    @Override
     public void observeResponse(
             Endpoint client, Endpoint server, Request request, long receiveNanos, Response response) {
-        StorageMachine machine = cluster.findMachine(server.name());
+        StorageMachine machine = cluster.findMachine(server);
         if (machine == null) {
             if (response instanceof Response.ProbeAck) {
-                probeNanos.put(new Link(client.name(), server.name()), receiveNanos);
+                probeNanos.put(new Link(client, server), receiveNanos);
             }
             return;
         }
         switch (response) {
-            case Response.Stored stored -> checkWrite(machine, getDigest(request), stored.epoch(), receiveNanos);
-            case Response.Holdings holdings -> checkHoldings(machine, (BlobRequest.CheckDigests) request, holdings);
+            case Response.Stored stored -> checkWrite(machine, request, stored.epoch(), receiveNanos);
+            case Response.Holdings holdings ->
+                checkHoldings(machine, (BlobRequest.CheckDigests) request, holdings, receiveNanos);
             case Response.Content content -> checkReportedEpoch(machine, content.epoch());
             case Response.Pong pong -> checkReportedEpoch(machine, pong.epoch());
             case Response.Absent absent -> {
                 checkReportedEpoch(machine, absent.epoch());
-                checkUnservedRead(machine, request, response);
+                checkLease(machine, absent.epoch(), absent.hasLease());
+                checkUnservedRead(machine, request, response, receiveNanos);
             }
             case Response.Failure failure -> {
                 cluster.environment.countPath("node.refusal." + failure.code());
-                checkUnservedRead(machine, request, response);
+                checkUnservedRead(machine, request, response, receiveNanos);
             }
             case Response.FreshEpoch fresh -> checkFreshEpoch(machine, fresh.epoch(), receiveNanos);
             default -> {}
         }
     }
 
-    private void checkWrite(StorageMachine machine, Digest digest, long epoch, long receiveNanos) {
+    private void checkWrite(StorageMachine machine, Request request, long epoch, long receiveNanos) {
         Map.Entry<Long, Long> nextAdoption =
                 adoptionNanos.getOrDefault(machine, new TreeMap<>()).higherEntry(epoch);
         Invariant.FENCE.require(
                 nextAdoption == null || nextAdoption.getValue() >= receiveNanos,
                 () -> "%s accepted a write of epoch=%d after it had left that epoch".formatted(machine, epoch));
         Predicate<Endpoint> hasAnswered =
-                member -> probeNanos.getOrDefault(new Link(machine.getName(), member.name()), -1L) >= receiveNanos;
+                member -> probeNanos.getOrDefault(new Link(machine.getEndpoint(), member), -1L) >= receiveNanos;
         Invariant.MAJORITY_CHECK.require(
                 cluster.log.listMembershipsSince(receiveNanos).stream()
                         .anyMatch(membership -> membership.isMajority(hasAnswered)),
@@ -99,19 +97,37 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                                 cluster.log.listEndpoints().stream()
                                         .filter(hasAnswered)
                                         .toList()));
-        checkAcknowledgment(machine, digest, epoch, receiveNanos);
+        Digest digest = getDigest(request);
+        // A copy is verified once per client operation. The client's result is checked against the time of its start.
+        boolean isRepeat = request instanceof BlobRequest.Commit commit && commit.verifiedEpoch() > 0;
+        checkAcknowledgment(
+                machine,
+                digest,
+                epoch,
+                receiveNanos,
+                knownHolders.hasReleasedSince(machine, digest, receiveNanos)
+                        || (isRepeat && machine.holdsCopy(digest)));
     }
 
-    private void checkHoldings(StorageMachine machine, BlobRequest.CheckDigests request, Response.Holdings response) {
+    private void checkHoldings(
+            StorageMachine machine, BlobRequest.CheckDigests request, Response.Holdings response, long receiveNanos) {
         checkReportedEpoch(machine, response.epoch());
+        checkLease(machine, response.epoch(), response.hasLease());
         for (int index = 0; index < request.digests().size(); index++) {
             if (response.holdings().get(index) == Holding.ACKNOWLEDGED) {
-                checkAcknowledgment(machine, request.digests().get(index), response.epoch(), Long.MAX_VALUE);
+                Digest digest = request.digests().get(index);
+                checkAcknowledgment(
+                        machine,
+                        digest,
+                        response.epoch(),
+                        receiveNanos,
+                        !request.shouldVerify() && machine.hasUndetectedDamage(digest));
             }
         }
     }
 
-    private void checkAcknowledgment(StorageMachine machine, Digest digest, long epoch, long receiveNanos) {
+    private void checkAcknowledgment(
+            StorageMachine machine, Digest digest, long epoch, long receiveNanos, boolean mayLackIntactCopy) {
         ClusterMap map = cluster.log.getMapAt(epoch);
         int partition = map.getPartition(digest);
         NodeInfo node = map.findNode(machine.getName());
@@ -121,17 +137,18 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                         && map.getAssignment(partition).current().contains(node.id()),
                 () -> "%s acknowledged %s, and is no live member in epoch=%d".formatted(machine, digest, epoch));
         Invariant.SAVED_ON_QUORUM.require(
-                machine.holdsCopy(digest)
-                        || releaseNanos.getOrDefault(new Release(machine, partition), -1L) >= receiveNanos,
-                () -> "%s acknowledged %s without a durable copy".formatted(machine, digest));
-        savedBlobs.recordAcknowledgment(machine, digest, epoch);
+                mayLackIntactCopy || machine.getDirectory().hadIntactCopySince(digest, receiveNanos),
+                () -> "%s acknowledged %s without an intact, durable copy".formatted(machine, digest));
+        savedBlobs.recordAcknowledgment(machine, digest, epoch, receiveNanos);
     }
 
     /** A node serves the copies that it holds in any state, also when it is cut off or not registered. */
-    private void checkUnservedRead(StorageMachine machine, Request request, Response response) {
+    private void checkUnservedRead(StorageMachine machine, Request request, Response response, long receiveNanos) {
         if (request instanceof BlobRequest.ReadInline || request instanceof BlobRequest.Read) {
             Invariant.READABLE.require(
-                    machine.hasFlippedBits() || !machine.holdsCopy(getDigest(request)),
+                    !machine.holdsCopy(getDigest(request))
+                            || machine.getDirectory().wasDamaged(getDigest(request))
+                            || machine.getDirectory().hadReadFailuresSince(receiveNanos),
                     () -> "%s holds %s, and answered %s".formatted(machine, getDigest(request), response));
         }
     }
@@ -139,8 +156,18 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
     private void checkFreshEpoch(StorageMachine machine, long epoch, long receiveNanos) {
         cluster.environment.countPath("node.fresh_epoch_read");
         Invariant.ORDERED_HISTORY.require(
-                epoch == cluster.getMap().epoch() || cluster.log.getCommitNanos(epoch + 1) >= receiveNanos,
+                wasNewestSince(epoch, receiveNanos),
                 () -> "%s called epoch=%d fresh, after the next one was committed".formatted(machine, epoch));
+    }
+
+    private void checkLease(StorageMachine machine, long epoch, boolean hasLease) {
+        Invariant.EPOCH_LEASE.require(
+                !hasLease || epoch == 0 || wasNewestSince(epoch, cluster.environment.readNanos() - MAX_LEASE_NANOS),
+                () -> "%s claims a lease on epoch=%d, which ended over 2 s ago".formatted(machine, epoch));
+    }
+
+    private boolean wasNewestSince(long epoch, long startNanos) {
+        return epoch == cluster.getMap().epoch() || cluster.log.getCommitNanos(epoch + 1) >= startNanos;
     }
 
     private void checkReportedEpoch(StorageMachine machine, long epoch) {
@@ -150,7 +177,7 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                 () -> "%s reported epoch=%d after epoch=%d".formatted(machine, epoch, highestEpoch));
     }
 
-    private static Digest getDigest(Request request) {
+    static Digest getDigest(Request request) {
         return switch (request) {
             case BlobRequest.Put put -> put.digest();
             case BlobRequest.Commit commit -> commit.digest();

@@ -36,6 +36,7 @@ final class PathRecorder implements ClusterListener, NetworkObserver {
     public void observeCommit(LedgerState oldState, Command command, Transition transition) {
         if (transition.outcome() instanceof Outcome.Decided(Operation operation)
                 && operation.state() == OperationState.REFUSED) {
+            environment.trace(() -> "refusal " + operation.blockers());
             operation.blockers().forEach(blocker -> environment.countPath("ledger.refusal." + blocker.code()));
         }
         HistoryEntry entry = transition.historyEntry();
@@ -62,8 +63,8 @@ final class PathRecorder implements ClusterListener, NetworkObserver {
         if (environment.isTracing()) {
             environment.trace(() -> "  rpc %s>%s %s => %s"
                     .formatted(
-                            client.name(),
-                            server.name(),
+                            client.host(),
+                            server.host(),
                             Traces.formatMessage(request),
                             Traces.formatMessage(response)));
         }

@@ -2,40 +2,69 @@ package io.epochstore.simulator.check;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.simulator.cluster.StorageMachine;
-import java.util.LinkedHashSet;
+import io.epochstore.simulator.cluster.CopyFault;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
- * The acknowledgments of one blob in one epoch. Two of them save it.
+ * The acknowledgments of one blob in one epoch, of which two save it, and the faults that its copies have had since.
  *
- * <p>The failure model promises nothing once every acknowledged copy is destroyed before its set settles. The
- * <em>guarantors</em> are the machines whose copies the promises rest on: first those that acknowledged, and after each
- * settle the current members. A disk loss or a {@code FAILED} decision removes a guarantor.
+ * <p>The <em>guarantors</em> are the nodes whose copies the promises rest on: first those that acknowledged, and after
+ * each settle the current members.
  */
 public final class SavedBlob {
     final Digest digest;
     final long epoch;
-    final Set<StorageMachine> acknowledgers = new LinkedHashSet<>();
-    final Set<StorageMachine> guarantors = new LinkedHashSet<>();
+    final Set<String> acknowledgers = new TreeSet<>();
+    final Set<String> guarantors = new TreeSet<>();
+
+    /** The guarantors that have been {@code FAILED} since the last settle. That is no fault. */
+    final Set<String> failedGuarantors = new TreeSet<>();
+
+    /** The faulty copies since the last settle, by node name. */
+    final Map<String, CopyFault> faults = new TreeMap<>();
 
     /** The end of the set that acknowledged the blob, or {@link Long#MAX_VALUE} while it is current. */
     long setEndEpoch = Long.MAX_VALUE;
 
-    boolean isLost;
+    /** The time of the first acknowledgment. */
+    final long writeNanos;
 
-    SavedBlob(Digest digest, long epoch) {
+    /** Whether an operator has declared the digest lost after {@link #epoch}. */
+    boolean isDeclaredLost;
+
+    SavedBlob(Digest digest, long epoch, long writeNanos) {
         this.digest = digest;
         this.epoch = epoch;
+        this.writeNanos = writeNanos;
     }
 
     public Digest getDigest() {
         return digest;
     }
 
-    /** Whether the faults have exceeded the failure model for this blob. */
-    public boolean isLost() {
-        return isLost;
+    /** Detected losses and damage make a blob unavailable. Only the other faults may make it "not found". */
+    public boolean mayBeNotFound() {
+        return isDeclaredLost || (exceedsFailureModel() && countFaultsOtherThan(CopyFault.DETECTED_LOSS) > 0);
+    }
+
+    /**
+     * Whether every guarantor's copy is faulty, which takes at least two faults. A cover may omit a {@code FAILED}
+     * guarantor once two other nodes have synced, so its copy stops counting after two disk faults or three of any kind.
+     */
+    boolean exceedsFailureModel() {
+        if (isDeclaredLost || faults.size() < ReplicaSet.WRITE_QUORUM) {
+            return isDeclaredLost;
+        }
+        boolean mayOmitFailed = faults.size() >= ReplicaSet.SIZE || countFaultsOtherThan(CopyFault.DECLARED_LOSS) >= 2;
+        return guarantors.stream()
+                .allMatch(name -> faults.containsKey(name) || (mayOmitFailed && failedGuarantors.contains(name)));
+    }
+
+    void addFault(String nodeName, CopyFault fault) {
+        faults.merge(nodeName, fault, CopyFault::combineWith);
     }
 
     boolean isSaved() {
@@ -44,6 +73,11 @@ public final class SavedBlob {
 
     @Override
     public String toString() {
-        return "blob %s (saved in epoch=%d by %s)".formatted(Traces.abbreviate(digest), epoch, acknowledgers);
+        return "blob %s (saved in epoch=%d by %s, guarantors=%s, faults=%s)"
+                .formatted(Traces.abbreviate(digest), epoch, acknowledgers, guarantors, faults);
+    }
+
+    private long countFaultsOtherThan(CopyFault excluded) {
+        return faults.values().stream().filter(fault -> fault != excluded).count();
     }
 }

@@ -5,75 +5,110 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.CopyFault;
+import io.epochstore.simulator.cluster.DataDirectory;
 import io.epochstore.simulator.cluster.StorageMachine;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks which blobs are saved, from the acknowledgments that nodes send, and which the failure model gives up. */
+/** Tracks which blobs are saved, from the acknowledgments that nodes send, and counts the faulty copies of each. */
 public final class SavedBlobs implements ClusterListener {
     private record Write(Digest digest, long epoch) {}
 
     private final Cluster cluster;
-    private final Map<Write, SavedBlob> writes = new LinkedHashMap<>();
+    private final NodeFaults nodeFaults;
+
+    /** The writes with one acknowledgment. */
+    private final Map<Write, SavedBlob> partialWrites = new LinkedHashMap<>();
+
+    private final Set<Write> savedWrites = new HashSet<>();
     private final Map<Digest, SavedBlob> savedByDigest = new LinkedHashMap<>();
-    private final Map<StorageMachine, Long> presumedLostEpochs = new HashMap<>();
+    private final Map<Digest, Long> declarationEpochs = new HashMap<>();
     private Consumer<SavedBlob> saveListener = _ -> {};
-    private boolean mayForgetLostBlobs;
 
     SavedBlobs(Cluster cluster) {
         this.cluster = cluster;
+        nodeFaults = new NodeFaults(cluster);
     }
 
     public @Nullable SavedBlob findSaved(Digest digest) {
         return savedByDigest.get(digest);
     }
 
-    /** Returns the saved blobs to which the promises apply. */
-    public List<SavedBlob> listGuaranteed() {
-        return savedByDigest.values().stream().filter(blob -> !blob.isLost).toList();
+    /** Returns the saved blobs that no read may call "not found". */
+    public List<SavedBlob> listKnown() {
+        return savedByDigest.values().stream()
+                .filter(blob -> !blob.mayBeNotFound())
+                .toList();
     }
 
-    /** A lost blob is "unavailable". It may be "not found" only after an old disk or a declared loss. */
-    public boolean mayBeNotFound(SavedBlob blob) {
-        return blob.isLost && mayForgetLostBlobs;
+    /** Returns the saved blobs whose faults are within the failure model, apart from damage. */
+    public List<SavedBlob> listGuaranteed() {
+        return savedByDigest.values().stream()
+                .filter(blob -> !blob.exceedsFailureModel())
+                .toList();
+    }
+
+    /** Returns the saved blobs that repair must restore, because a node that is not retired has an intact copy. */
+    public List<SavedBlob> listRecoverable() {
+        List<StorageMachine> machines = cluster.listMachines().stream()
+                .filter(machine -> !cluster.isRetired(machine))
+                .toList();
+        return listGuaranteed().stream()
+                .filter(blob -> machines.stream()
+                        .anyMatch(machine -> machine.getDirectory().hasIntactCopy(blob.digest)))
+                .toList();
     }
 
     public boolean isSavedInEpoch(Digest digest, long epoch) {
-        SavedBlob write = writes.get(new Write(digest, epoch));
-        return write != null && write.isSaved();
+        return savedWrites.contains(new Write(digest, epoch));
+    }
+
+    /** Returns the epoch of the digest's last declaration of loss, or 0. */
+    long getDeclarationEpoch(Digest digest) {
+        return declarationEpochs.getOrDefault(digest, 0L);
     }
 
     void setSaveListener(Consumer<SavedBlob> listener) {
         saveListener = listener;
     }
 
-    void recordAcknowledgment(StorageMachine machine, Digest digest, long epoch) {
-        SavedBlob write = writes.computeIfAbsent(new Write(digest, epoch), _ -> new SavedBlob(digest, epoch));
-        if (write.isSaved() || !write.acknowledgers.add(machine)) {
+    void recordAcknowledgment(StorageMachine machine, Digest digest, long epoch, long receiveNanos) {
+        Write write = new Write(digest, epoch);
+        SavedBlob blob = partialWrites.computeIfAbsent(write, _ -> new SavedBlob(digest, epoch, receiveNanos));
+        blob.acknowledgers.add(machine.getName());
+        blob.guarantors.add(machine.getName());
+        addLastingFault(blob, machine, epoch, receiveNanos);
+        if (!blob.isSaved()) {
             return;
         }
-        if (presumedLostEpochs.getOrDefault(machine, 0L) < epoch) {
-            write.guarantors.add(machine);
-        }
+        partialWrites.remove(write);
+        savedWrites.add(write);
+        blob.isDeclaredLost = epoch < getDeclarationEpoch(digest);
         SavedBlob earlier = savedByDigest.get(digest);
-        if (write.isSaved() && (earlier == null || earlier.isLost)) {
-            savedByDigest.put(digest, write);
+        if (earlier == null || (earlier.exceedsFailureModel() && !blob.exceedsFailureModel())) {
+            savedByDigest.put(digest, blob);
             for (long later = epoch + 1; later <= cluster.getMap().epoch(); later++) {
-                findSetEnd(write, cluster.log.getMapAt(later));
+                followMap(blob, cluster.log.getMapAt(later));
             }
-            updateGuarantors(write);
-            saveListener.accept(write);
+            saveListener.accept(blob);
         }
     }
 
@@ -82,62 +117,108 @@ public final class SavedBlobs implements ClusterListener {
         if (transition.delta() == null) {
             return;
         }
-        mayForgetLostBlobs |= command instanceof Command.SubmitOperation submit
-                && submit.request().type() == OperationType.DECLARE_LOSS;
         ClusterMap map = transition.state().map();
         for (NodeInfo node : map.nodes()) {
-            boolean isFailed = node.health() == NodeHealth.FAILED && node.state() != NodeState.RETIRED;
-            if (isFailed || node.storeIncarnation() == map.epoch()) {
-                presumedLostEpochs.put(cluster.getMachine(node.name()), map.epoch() - (isFailed ? 0 : 1));
-                removeGuarantor(cluster.getMachine(node.name()));
-            }
+            nodeFaults.updateNode(Objects.requireNonNullElse(oldState.map().findNode(node.id()), node), node);
+        }
+        if (command instanceof Command.RegisterNodes registrations) {
+            registrations
+                    .registrations()
+                    .forEach(request -> observeCopyFault(
+                            request.profile().endpoint().name(),
+                            digest -> request.lostPartitions().contains(map.getPartition(digest)),
+                            CopyFault.DETECTED_LOSS));
         }
         for (SavedBlob blob : savedByDigest.values()) {
-            findSetEnd(blob, map);
-            updateGuarantors(blob);
+            followMap(blob, map);
+            updateGuarantors(blob, map);
         }
     }
 
     @Override
-    public void observeDiskLoss(StorageMachine machine, boolean isDetectable) {
-        mayForgetLostBlobs |= !isDetectable;
-        removeGuarantor(machine);
-        savedByDigest.values().forEach(this::updateGuarantors);
+    public void observeAcceptance(LedgerState oldState, Operation operation) {
+        if (operation.getType() != OperationType.DECLARE_LOSS) {
+            return;
+        }
+        ClusterMap map = cluster.getMap();
+        for (Digest digest : operation.request().digests()) {
+            cluster.environment.countPath("blob.declared_lost");
+            declarationEpochs.put(digest, map.epoch());
+            Optional.ofNullable(savedByDigest.get(digest)).ifPresent(blob -> blob.isDeclaredLost = true);
+        }
+        for (int nodeId : operation.nodeIds()) {
+            String name = map.getNode(nodeId).name();
+            if (map.getNode(nodeId).health() != NodeHealth.UP) {
+                nodeFaults.beginDeclaration(name);
+                observeCopyFault(name, _ -> true, CopyFault.DECLARED_LOSS);
+            }
+            // Of a node that is UP, the declaration concerns only the copies that it has lost.
+            streamBlobs()
+                    .filter(blob -> blob.faults.containsKey(name))
+                    .forEach(blob -> blob.addFault(name, CopyFault.DECLARED_LOSS));
+        }
     }
 
-    private void removeGuarantor(StorageMachine machine) {
-        writes.values().forEach(write -> write.guarantors.remove(machine));
+    @Override
+    public void observeCopyFault(String nodeName, Predicate<Digest> isAffected, CopyFault fault) {
+        List<DataDirectory> directories = cluster.streamAllMachines()
+                .filter(machine -> machine.getName().equals(nodeName))
+                .map(StorageMachine::getDirectory)
+                .toList();
+        streamBlobs()
+                .filter(blob -> isAffected.test(blob.digest))
+                .filter(blob -> blob.guarantors.contains(nodeName)
+                        || directories.stream()
+                                .anyMatch(directory -> directory.wasDamaged(blob.digest)
+                                        || directory.hadIntactCopySince(blob.digest, blob.writeNanos)))
+                .forEach(blob -> blob.addFault(nodeName, fault));
     }
 
-    private static void findSetEnd(SavedBlob blob, ClusterMap map) {
+    private Stream<SavedBlob> streamBlobs() {
+        return Stream.concat(savedByDigest.values().stream(), partialWrites.values().stream());
+    }
+
+    private void addLastingFault(SavedBlob blob, StorageMachine machine, long epoch, long acceptNanos) {
+        CopyFault fault = nodeFaults.findFault(machine, epoch, acceptNanos);
+        if (fault != null) {
+            blob.addFault(machine.getName(), fault);
+        }
+    }
+
+    private static void followMap(SavedBlob blob, ClusterMap map) {
         long startEpoch =
                 map.getAssignment(map.getPartition(blob.digest)).current().startEpoch();
         if (startEpoch > blob.epoch) {
             blob.setEndEpoch = Math.min(blob.setEndEpoch, startEpoch);
         }
+        for (NodeInfo node : map.nodes()) {
+            if (node.health() == NodeHealth.FAILED && blob.guarantors.contains(node.name())) {
+                blob.failedGuarantors.add(node.name());
+            }
+        }
     }
 
-    private void updateGuarantors(SavedBlob blob) {
-        if (blob.isLost) {
-            return;
-        }
-        if (blob.guarantors.isEmpty()) {
-            blob.isLost = true;
-            cluster.environment.countPath("blob.double_failure");
-            cluster.environment.trace(() -> blob + " has lost every guarantor");
-            return;
-        }
-        ClusterMap map = cluster.getMap();
+    /** A settle completes the repair: it ends every fault, except those of members that the ledger has not seen yet. */
+    private void updateGuarantors(SavedBlob blob, ClusterMap map) {
         Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
         List<Integer> memberIds = assignment.current().listNodeIds();
-        if (memberIds.stream().allMatch(id -> assignment.getSyncedEpoch(id) >= blob.setEndEpoch)) {
-            List<StorageMachine> holders = memberIds.stream()
-                    .filter(id -> map.getNode(id).health() != NodeHealth.FAILED)
-                    .map(cluster::getMachine)
-                    .filter(machine -> machine.holdsCopy(blob.digest) && !machine.hasFlippedBits())
-                    .toList();
-            blob.guarantors.clear();
-            blob.guarantors.addAll(holders);
+        for (int nodeId : memberIds) {
+            if (assignment.getSyncedEpoch(nodeId) < blob.setEndEpoch) {
+                return;
+            }
         }
+        if (blob.exceedsFailureModel()) {
+            return;
+        }
+        blob.guarantors.clear();
+        blob.guarantors.addAll(map.listNames(memberIds));
+        blob.failedGuarantors.clear();
+        blob.faults
+                .keySet()
+                .removeIf(name -> !blob.guarantors.contains(name)
+                        || cluster.getMachine(name).holdsCopy(blob.digest));
+        memberIds.forEach(
+                id -> addLastingFault(blob, cluster.getMachine(id), map.epoch(), cluster.environment.readNanos()));
+        followMap(blob, map);
     }
 }

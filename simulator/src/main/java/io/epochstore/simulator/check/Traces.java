@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,24 +31,32 @@ public final class Traces {
     public static String formatAssignment(ClusterMap map, int partition) {
         Assignment assignment = map.getAssignment(partition);
         return "partition=%d current=%s previous=%s synced=%s%s"
-                .formatted(
-                        partition,
-                        formatSet(map, assignment.current()),
-                        assignment.previous().stream()
-                                .map(set -> formatSet(map, set))
-                                .toList(),
-                        assignment.syncedEpochs().stream()
-                                .map(entry -> map.getNode(entry.nodeId()).name() + ":" + entry.epoch())
-                                .toList(),
-                        assignment.deferredNodeIds().isEmpty()
-                                ? ""
-                                : " deferred=" + joinNames(map, assignment.deferredNodeIds()));
+                        .formatted(
+                                partition,
+                                formatSet(map, assignment.current()),
+                                assignment.previous().stream()
+                                        .map(set -> formatSet(map, set))
+                                        .toList(),
+                                assignment.syncedEpochs().stream()
+                                        .map(entry ->
+                                                map.getNode(entry.nodeId()).name() + ":" + entry.epoch())
+                                        .toList(),
+                                assignment.deferredNodeIds().isEmpty()
+                                        ? ""
+                                        : " deferred=" + joinNames(map, assignment.deferredNodeIds()))
+                + (assignment.formerHolderIds().isEmpty()
+                        ? ""
+                        : " former=" + joinNames(map, assignment.formerHolderIds()));
     }
 
     private static String formatSet(ClusterMap map, ReplicaSet set) {
         return joinNames(map, set.listNodeIds()) + "@" + set.startEpoch()
                 + (set.isCurrent() ? "" : "-" + set.endEpoch())
-                + (set.markBits() == 0 ? "" : "!" + Integer.toOctalString(set.markBits() >> 1));
+                + Arrays.stream(ReplicaSet.Mark.values())
+                        .flatMap(mark -> set.listNodeIds().stream()
+                                .filter(id -> set.hasMark(id, mark))
+                                .map(id -> "/" + map.getNode(id).name() + ":" + mark))
+                        .collect(Collectors.joining());
     }
 
     private static String joinNames(ClusterMap map, List<Integer> nodeIds) {

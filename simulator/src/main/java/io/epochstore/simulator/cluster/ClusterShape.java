@@ -18,6 +18,7 @@ public record ClusterShape(
         Settings settings = Settings.DEFAULTS
                 .withValue("down_timeout", environment.pickElement(List.of("1500ms", "2s", "4s")))
                 .withValue("repair_delay", environment.pickElement(List.of("1s", "4s", "10m")))
+                .withValue("scrub_rate", environment.pickElement(List.of("0", "8MiB")))
                 .withValue("maintenance_timeout", environment.pickElement(List.of("4s", "1h")))
                 .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")));
         boolean isLarge = environment.drawChance(0.02);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +71,17 @@ public final class Environment {
 
     /** Returns new random content, and records it in {@link #contents}. */
     public Digest createBlob(int size) {
+        return createBlob(size, _ -> true);
+    }
+
+    /** Draws content until {@code filter} accepts its digest. Ignores it for a {@code size} with too few possible digests. */
+    public Digest createBlob(int size, Predicate<Digest> filter) {
         byte[] content = new byte[size];
-        random.nextBytes(content);
-        Digest digest = Digest.compute(content);
+        Digest digest;
+        do {
+            random.nextBytes(content);
+            digest = Digest.compute(content);
+        } while (size > 1 && !filter.test(digest));
         contents.put(digest, content);
         return digest;
     }

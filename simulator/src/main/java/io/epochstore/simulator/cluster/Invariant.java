@@ -4,14 +4,18 @@ import java.util.function.Supplier;
 
 /** What the simulator checks. {@code docs/simulator.md} says how. */
 public enum Invariant {
-    /** Promise 1: a blob is saved only by durable copies on two members of its epoch's set. */
+    /** Promise 1: a blob is saved only by intact, durable copies on two members of its epoch's set. */
     SAVED_ON_QUORUM,
     /** Promise 1: a copy that a store calls durable survives any crash. */
     DURABLE_COPY,
-    /** Promises 1 and 5: a holder serves its copy, and a saved blob is readable through any single crash. */
+    /** Promises 1 and 5: a holder serves its copy, and a client finds a reachable holder, also a former one. */
     READABLE,
-    /** Promise 2 and I1: no "not found" after an acknowledgment. */
+    /** Promise 2, I1, I7 and I8: no "not found" after an acknowledgment. */
     NO_FALSE_NOT_FOUND,
+    /** A store keeps a damaged copy, or reports its loss. */
+    DAMAGE_IS_NOT_ABSENCE,
+    /** P6: a node that claims an epoch lease has a recent epoch. */
+    EPOCH_LEASE,
     CORRECT_CONTENT,
     /** Promise 3: all processes see the same map for an epoch, and no node reports a lower epoch than before. */
     ORDERED_HISTORY,
@@ -27,8 +31,16 @@ public enum Invariant {
     TWO_COPIES,
     /** I3: "safe to stop" implies two live copies. */
     SAFE_TO_STOP,
-    /** I4: a release leaves three copies. */
+    /** I4: a release leaves three intact copies. */
     RELEASE,
+    /** No node is retired with the last live, intact copy of a blob. */
+    LAST_COPY,
+    /** The reported copy counts and health are no better than the disks. */
+    TRUE_STATUS,
+    /** The ledger accepts the commands that it advises, and advises no declaration for data that is reachable. */
+    TRUE_ADVICE,
+    /** Restarts, patches, a power loss and the retirement of one dead node need no declaration of loss. */
+    UNATTENDED,
     /** I5: once the faults stop, the cluster converges and serves every request. */
     LIVENESS,
     /** A node's synced epoch is true. */

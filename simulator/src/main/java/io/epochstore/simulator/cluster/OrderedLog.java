@@ -7,6 +7,9 @@ import io.epochstore.ledger.coordinator.CoordinatorConfig;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import java.util.ArrayDeque;
@@ -135,7 +138,7 @@ public final class OrderedLog {
 
     /** Commits {@code command} at once, as if a leader had decided it. */
     public Transition injectCommand(Command command) {
-        Transition transition = commitEntry(LedgerFormat.encodeCommand(command));
+        Transition transition = commitEntry(encodeCommand(command));
         members.forEach(member -> member.setLastLogIndex(entries.size()));
         replicateEntries();
         return transition;
@@ -156,7 +159,7 @@ public final class OrderedLog {
             commitEntry(proposals.removeFirst().command);
         }
         proposals.clear();
-        commitEntry(LedgerFormat.encodeCommand(new Command.Barrier()));
+        commitEntry(encodeCommand(new Command.Barrier()));
         acknowledgeEntries(winner);
         winner.beginTerm();
         replicateEntries();
@@ -188,7 +191,7 @@ public final class OrderedLog {
     void appendCommand(LedgerMember member, Command command, Consumer<Transition> commitListener) {
         if (member.equals(leader)) {
             Command accepted = commandFilter.apply(command);
-            proposals.addLast(new Proposal(LedgerFormat.encodeCommand(accepted), commitListener));
+            proposals.addLast(new Proposal(encodeCommand(accepted), commitListener));
             member.setLastLogIndex(entries.size() + proposals.size());
             environment.scheduler.schedule(environment.drawNanos(0.5, 30), this::commitNextProposal);
         }
@@ -204,7 +207,7 @@ public final class OrderedLog {
         if (leader != null && reachesMajority(leader, next)) {
             environment.trace(() -> "commit " + next);
             environment.countPath("ledger.membership_change");
-            commitEntry(LedgerFormat.encodeCommand(new Command.Barrier()));
+            commitEntry(encodeCommand(new Command.Barrier()));
             memberships.put(entries.size(), next);
             acknowledgeEntries(leader);
         }
@@ -274,6 +277,10 @@ public final class OrderedLog {
         }
     }
 
+    private byte[] encodeCommand(Command command) {
+        return LedgerFormat.encodeCommand(command, getState().map().clusterVersion());
+    }
+
     private Transition commitEntry(byte[] encodedCommand) {
         LedgerState oldState = getState();
         Command command = LedgerFormat.decodeCommand(encodedCommand);
@@ -281,6 +288,12 @@ public final class OrderedLog {
         entries.add(new Entry(encodedCommand, transition, environment.readNanos()));
         if (transition.delta() != null) {
             epochEntries.add(entries.getLast());
+        }
+        if (command instanceof Command.SubmitOperation
+                && transition.outcome() instanceof Outcome.Decided(Operation operation)
+                && operation.id() > oldState.lastOperationId()
+                && operation.state() != OperationState.REFUSED) {
+            listeners.forEach(listener -> listener.observeAcceptance(oldState, operation));
         }
         listeners.forEach(listener -> listener.observeCommit(oldState, command, transition));
         return transition;

@@ -1,21 +1,27 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.client.ClientConfig;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.simulator.check.Checkers;
-import io.epochstore.simulator.check.LedgerChecker;
+import io.epochstore.simulator.check.KnownHolders;
 import io.epochstore.simulator.check.SavedBlob;
 import io.epochstore.simulator.check.SavedBlobs;
 import io.epochstore.simulator.check.Traces;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.Invariant;
+import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.SimulatedLoop;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,16 +34,18 @@ import org.jspecify.annotations.Nullable;
 public final class Client {
     private final Environment environment;
     private final SavedBlobs savedBlobs;
-    private final LedgerChecker ledgerChecker;
+    private final Cluster cluster;
+    private final KnownHolders knownHolders;
     private final Endpoint endpoint;
     private final SimulatedLoop loop;
     private final ProtocolClient client;
     private int pendingCount;
 
     public Client(Cluster cluster, Checkers checkers, String name) {
+        this.cluster = cluster;
         environment = cluster.environment;
         savedBlobs = checkers.savedBlobs();
-        ledgerChecker = checkers.ledger();
+        knownHolders = checkers.knownHolders();
         endpoint = Cluster.createEndpoint(name);
         loop = environment.scheduler.createLoop();
         ClientConfig config = new ClientConfig(cluster.listNodeEndpoints())
@@ -62,6 +70,7 @@ public final class Client {
     }
 
     public void putBlob(Digest digest, Consumer<PutResult> callback) {
+        long startNanos = environment.readNanos();
         startOperation(
                 "put",
                 digest,
@@ -71,6 +80,7 @@ public final class Client {
                         Invariant.SAVED_ON_QUORUM.require(
                                 savedBlobs.isSavedInEpoch(digest, saved.epoch()),
                                 () -> "%s lacks two acknowledgments in its epoch".formatted(saved));
+                        checkIntactCopies(digest, startNanos);
                     }
                     callback.accept(result);
                 }));
@@ -78,7 +88,8 @@ public final class Client {
 
     public void getBlob(Digest digest, Consumer<GetResult> callback) {
         startOperation("get", digest, () -> {
-            SavedBlob saved = findExpectedBlob(digest);
+            SavedBlob saved = savedBlobs.findSaved(digest);
+            Runnable failureCheck = prepareFailureCheck(saved);
             client.get(digest, result -> {
                 finishOperation("get", digest, result);
                 if (result instanceof GetResult.Found found) {
@@ -87,23 +98,39 @@ public final class Client {
                             () -> "a read of %s returned other bytes".formatted(digest));
                 } else if (result instanceof GetResult.NotFound) {
                     checkNotFound(saved);
+                } else {
+                    failureCheck.run();
                 }
                 callback.accept(result);
             });
         });
     }
 
-    public void findMissing(List<Digest> digests) {
+    public void findMissing(List<Digest> digests, Evidence evidence) {
+        long startNanos = environment.readNanos();
         startOperation("check", digests.getFirst(), () -> {
             Map<Digest, SavedBlob> savedAtStart = new HashMap<>();
-            digests.forEach(digest -> savedAtStart.computeIfAbsent(digest, this::findExpectedBlob));
-            client.findMissing(digests, result -> {
+            digests.forEach(digest -> savedAtStart.computeIfAbsent(digest, savedBlobs::findSaved));
+            client.findMissing(digests, evidence, result -> {
                 finishOperation("check", digests.getFirst(), result);
                 if (result instanceof ExistenceResult.Checked checked) {
                     digests.forEach(digest -> checkExistence(digest, savedAtStart.get(digest), checked));
+                    digests.stream()
+                            .filter(digest -> evidence == Evidence.CONTENT
+                                    && !checked.missing().contains(digest))
+                            .forEach(digest -> checkIntactCopies(digest, startNanos));
                 }
             });
         });
+    }
+
+    private void checkIntactCopies(Digest digest, long startNanos) {
+        long copyCount = cluster.streamAllMachines()
+                .filter(machine -> machine.getDirectory().hadIntactCopySince(digest, startNanos))
+                .count();
+        Invariant.SAVED_ON_QUORUM.require(
+                copyCount >= ReplicaSet.WRITE_QUORUM,
+                () -> "%s calls %s saved with %d intact copies".formatted(endpoint.name(), digest, copyCount));
     }
 
     private void checkExistence(Digest digest, @Nullable SavedBlob savedAtStart, ExistenceResult.Checked result) {
@@ -116,15 +143,33 @@ public final class Client {
         }
     }
 
-    /** Returns the saved blob that a lookup which starts now must find, or null. */
-    private @Nullable SavedBlob findExpectedBlob(Digest digest) {
-        SavedBlob saved = savedBlobs.findSaved(digest);
-        return saved != null && ledgerChecker.precedesFalselyOpenedGate(saved, client.getEpoch()) ? null : saved;
+    /** A read that starts with the newest map must find a holder that is reachable throughout, named or not. */
+    private Runnable prepareFailureCheck(@Nullable SavedBlob saved) {
+        ClusterMap map = cluster.getMap();
+        long startNanos = environment.readNanos();
+        if (saved == null || client.getEpoch() < map.epoch()) {
+            return () -> {};
+        }
+        return () -> {
+            for (StorageMachine machine : cluster.listMachines()) {
+                NodeInfo node = map.findNode(machine.getName());
+                boolean isReachable = node != null
+                        && node.health() == NodeHealth.UP
+                        && node.state() != NodeState.RETIRED
+                        && machine.hasRunThroughout(startNanos)
+                        && cluster.isUndisturbedSince(startNanos);
+                Invariant.READABLE.require(
+                        !isReachable
+                                || !knownHolders.isKnownHolder(machine, saved)
+                                || machine.getDirectory().wasDamaged(saved.getDigest()),
+                        () -> "%s could not read %s, which %s holds".formatted(endpoint.name(), saved, machine));
+            }
+        };
     }
 
     private void checkNotFound(@Nullable SavedBlob savedAtStart) {
         Invariant.NO_FALSE_NOT_FOUND.require(
-                savedAtStart == null || savedBlobs.mayBeNotFound(savedAtStart),
+                savedAtStart == null || savedAtStart.mayBeNotFound(),
                 () -> "%s at epoch=%d did not find %s".formatted(endpoint.name(), client.getEpoch(), savedAtStart));
     }
 

@@ -1,43 +1,37 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.Response;
-import io.epochstore.core.message.SyncRequest;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.ledger.state.HolderFilter;
-import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
-import io.epochstore.simulator.cluster.LedgerMember;
 import io.epochstore.simulator.cluster.StorageMachine;
-import io.epochstore.testkit.NetworkConditions;
-import io.epochstore.testkit.SimulatedLoop;
-import io.epochstore.testkit.SimulatedNetwork;
-import io.epochstore.testkit.disk.SimulatedDisk;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.random.RandomGenerator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Starts faults on random victims, and ends each after a random time. */
+/** Begins faults, which may overlap, and ends each after its duration. */
 public final class FaultInjector {
-
-    private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
+    private record ActiveFault(Fault fault, Runnable endAction) {}
 
     private final Cluster cluster;
     private final Environment environment;
-    private final SimulatedNetwork network;
+    private final Target target;
     private final List<Client> clients;
-    private final List<Runnable> repairs = new ArrayList<>();
+    private final ProcessFaults processes;
+    private final NetworkFaults network;
+    private final DiskFaults disks;
+    private final List<ActiveFault> activeFaults = new ArrayList<>();
+    private boolean areDurationsIgnored;
 
-    public FaultInjector(Cluster cluster, List<Client> clients) {
+    public FaultInjector(Cluster cluster, Target target, List<Client> clients) {
         this.cluster = cluster;
         this.environment = cluster.environment;
-        this.network = environment.network;
+        this.target = target;
         this.clients = clients;
+        processes = new ProcessFaults(cluster);
+        network = new NetworkFaults(
+                cluster, clients.stream().map(Client::getEndpoint).toList());
+        disks = new DiskFaults(cluster);
     }
 
     /** Injects {@code fault} for {@code durationNanos}. A fault that concerns one storage node hits {@code victim}. */
@@ -45,209 +39,104 @@ public final class FaultInjector {
         environment.countPath("fault." + fault);
         environment.trace(
                 () -> "fault %s, victim=%s, durationMillis=%d".formatted(fault, victim, durationNanos / 1_000_000));
-        Runnable repair = beginFault(fault, victim);
-        Runnable tracedRepair = () -> {
+        Runnable endDisturbance = fault.disturbsReads() ? cluster.beginDisturbance() : () -> {};
+        Runnable endAction = beginFault(fault, victim);
+        ActiveFault active = new ActiveFault(fault, () -> {
             environment.trace(() -> "end of %s, victim=%s".formatted(fault, victim));
-            repair.run();
-        };
-        repairs.add(tracedRepair);
+            endAction.run();
+            endDisturbance.run();
+        });
+        activeFaults.add(active);
         environment.scheduler.schedule(durationNanos, () -> {
-            if (repairs.remove(tracedRepair)) {
-                tracedRepair.run();
+            if (!areDurationsIgnored) {
+                endFault(active);
             }
         });
     }
 
     public boolean hasActiveFault() {
-        return !repairs.isEmpty();
+        return !activeFaults.isEmpty();
     }
 
-    public void endAllFaults() {
-        while (!repairs.isEmpty()) {
-            repairs.removeFirst().run();
+    /** Ends the faults that {@code filter} selects. The others last until a later call ends them. */
+    public void endFaults(Predicate<Fault> filter) {
+        areDurationsIgnored = true;
+        List.copyOf(activeFaults).stream()
+                .filter(active -> filter.test(active.fault))
+                .forEach(this::endFault);
+    }
+
+    /** Whether no steady fault blocks the requests to {@code machine}. */
+    public boolean isReachable(StorageMachine machine) {
+        return network.isReachable(machine);
+    }
+
+    private void endFault(ActiveFault active) {
+        if (activeFaults.remove(active)) {
+            active.endAction.run();
         }
     }
 
     /** Returns the action that ends the fault. */
     private Runnable beginFault(Fault fault, StorageMachine victim) {
         return switch (fault) {
-            case KILL_NODE -> restartAfter(victim, () -> victim.stop(StorageMachine.StopKind.KILL));
-            case POWER_LOSS -> restartAfter(victim, () -> victim.stop(StorageMachine.StopKind.POWER_LOSS));
-            case CRASH_INSIDE_DISK_TASK -> haltDisk(victim);
-            case CRASH_DURING_RECOVERY -> haltRecovery(victim);
-            case TOTAL_POWER_LOSS -> cutAllPower();
-            case STOP_SAFE_NODE -> stopSafeNodes();
-            case PAUSE_NODE -> victim.isRunning() ? pauseLoop(victim.getLoop()) : FaultInjector::skipRepair;
-            case PAUSE_CLIENT -> pauseLoop(environment.pickElement(clients).getLoop());
-            case ISOLATE_NODE -> isolateEndpoint(victim.getEndpoint());
-            case PARTITION -> partitionNetwork(network::partition);
-            case ONE_WAY_PARTITION -> partitionNetwork(network::partitionOneWay);
-            case UNRELIABLE_NETWORK -> degradeNetwork();
-            case HOLD_OLD_MAP -> holdOldMaps();
-            case DROP_SYNC -> dropSyncRequests(victim);
-            case DROP_CLIENT_TRAFFIC ->
-                environment.addFilter(
-                        (_, target, message) -> message instanceof BlobRequest && target.equals(victim.getEndpoint()));
-            case SLOW_DISK -> slowDisk(victim);
-            case FULL_DISK -> fillDisk(victim);
-            case FAILED_FSYNC -> failFsync(victim);
-            case CLOCK_JUMP -> shiftClocks(victim);
-            case KILL_LEDGER_MEMBER -> killMembers(List.of(pickMember()));
+            case KILL_NODE -> ProcessFaults.stopMachines(List.of(victim), StorageMachine.StopKind.KILL);
+            case KILL_REPLICA_SET ->
+                ProcessFaults.stopMachines(target.listCurrentMembers(), StorageMachine.StopKind.KILL);
+            case POWER_LOSS -> ProcessFaults.stopMachines(List.of(victim), StorageMachine.StopKind.POWER_LOSS);
+            case CRASH_INSIDE_DISK_TASK -> beginIf(victim.isRunning(), () -> disks.haltDisk(victim));
+            case CRASH_DURING_RECOVERY -> beginIf(!victim.isDestroyed(), () -> disks.haltRecovery(victim));
+            case TOTAL_POWER_LOSS -> processes.cutAllPower();
+            case STOP_SAFE_NODE -> processes.stopSafeNodes();
+            case START_RETIRED_NODE -> runOnce(processes::startRetiredNodes);
+            case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
+            case PAUSE_CLIENT ->
+                ProcessFaults.pauseLoop(environment.pickElement(clients).getLoop());
+            case ISOLATE_NODE -> network.isolateMachine(victim);
+            case ISOLATE_REPLICA_SET -> network.isolateWithClient(target.listCurrentMembers());
+            case PARTITION -> network.partitionRandomly(false);
+            case ONE_WAY_PARTITION -> network.partitionRandomly(true);
+            case BLOCK_RPC_PORT -> network.blockRpcPort(victim);
+            case UNRELIABLE_NETWORK -> network.degradeNetwork();
+            case HOLD_OLD_MAP -> network.holdOldMaps();
+            case DROP_SYNC -> network.dropSyncRequests(victim);
+            case DROP_CLIENT_TRAFFIC -> network.dropInbound(victim, BlobRequest.class);
+            case DROP_REPLICATION -> network.dropReplication(victim);
+            case SLOW_DISK -> disks.slowDisk(victim);
+            // No process can format a directory without space.
+            case FULL_DISK -> beginIf(victim.isRunning(), () -> DiskFaults.fillDisk(victim));
+            case FAILED_FSYNC -> beginIf(victim.isRunning(), () -> DiskFaults.failFsync(victim));
+            case FAILED_READS -> disks.failReads(victim, target.getDigest());
+            case FAILED_OPENS -> disks.failOpens(victim);
+            case CLOCK_JUMP -> runOnce(() -> processes.shiftClocks(victim));
+            case KILL_LEDGER_MEMBER -> ProcessFaults.killMembers(List.of(processes.pickMember()));
             case KILL_LEDGER ->
-                killMembers(environment.pickElements(cluster.log.listMembers(), environment.random.nextInt(2, 6)));
-            case PAUSE_LEDGER_LEADER -> pauseMember(pickMember());
+                ProcessFaults.killMembers(
+                        environment.pickElements(cluster.log.listMembers(), environment.random.nextInt(2, 6)));
+            case PAUSE_LEDGER_LEADER -> processes.pauseMember();
             case ELECTION -> runOnce(cluster.log::electLeader);
-            case REPLACE_LEDGER_MEMBER -> runOnce(() -> cluster.log.replaceMember(pickMember()));
-            case EMPTY_DISK -> restartAfter(victim, victim::wipeDisk);
-            case OLD_DISK -> restartAfter(victim, victim::restoreBackup);
+            case REPLACE_LEDGER_MEMBER -> runOnce(() -> cluster.log.replaceMember(processes.pickMember()));
+            case EMPTY_DISK -> startAfter(victim, victim::wipeDisk);
+            case OLD_DISK -> startAfter(victim, victim::restoreBackup);
             case DESTROY_MACHINE -> runOnce(victim::destroy);
-            case FLIP_BIT -> runOnce(victim::flipRandomBit);
+            case DUPLICATE_PROCESS -> processes.duplicateProcess(victim);
+            case CORRUPT_SUMMARY -> runOnce(() -> victim.getDisk().flipRandomBit(name -> name.endsWith(".summary")));
+            case CORRUPT_COPIES -> runOnce(() -> disks.corruptCopies(target.getDigest()));
+            case DROP_RECORDS -> disks.dropRecords(target.getDigest());
         };
     }
 
-    private static void skipRepair() {}
+    private static Runnable beginIf(boolean isApplicable, Supplier<Runnable> beginAction) {
+        return isApplicable ? beginAction.get() : () -> {};
+    }
 
     private static Runnable runOnce(Runnable action) {
         action.run();
-        return FaultInjector::skipRepair;
+        return () -> {};
     }
 
-    private static Runnable restartAfter(StorageMachine victim, Runnable stopAction) {
+    private static Runnable startAfter(StorageMachine victim, Runnable stopAction) {
         stopAction.run();
         return victim::start;
-    }
-
-    private Runnable haltDisk(StorageMachine victim) {
-        if (!victim.isRunning()) {
-            return FaultInjector::skipRepair;
-        }
-        victim.getDisk().haltAfter(environment.random.nextInt(8));
-        return () -> restartProcess(victim);
-    }
-
-    private Runnable haltRecovery(StorageMachine victim) {
-        if (victim.isDestroyed()) {
-            return FaultInjector::skipRepair;
-        }
-        victim.stop(StorageMachine.StopKind.KILL);
-        victim.getDisk().haltAfter(environment.random.nextInt(8));
-        victim.start();
-        return () -> restartProcess(victim);
-    }
-
-    private Runnable failFsync(StorageMachine victim) {
-        if (!victim.isRunning()) {
-            return FaultInjector::skipRepair;
-        }
-        victim.getDisk().failNextSyncs(1);
-        return () -> restartProcess(victim);
-    }
-
-    private static void restartProcess(StorageMachine machine) {
-        machine.stop(StorageMachine.StopKind.KILL);
-        machine.start();
-    }
-
-    private Runnable cutAllPower() {
-        List<StorageMachine> machines = cluster.listMachines();
-        machines.forEach(machine -> machine.stop(StorageMachine.StopKind.POWER_LOSS));
-        Runnable startMembers = killMembers(cluster.log.listMembers());
-        return () -> {
-            machines.forEach(StorageMachine::start);
-            startMembers.run();
-        };
-    }
-
-    private Runnable stopSafeNodes() {
-        List<StorageMachine> machines = SafetyCheck.listSafeToStop(cluster.log.getState(), HolderFilter.ALL).stream()
-                .map(cluster::getMachine)
-                .toList();
-        machines.forEach(machine -> machine.stop(StorageMachine.StopKind.KILL));
-        return () -> machines.forEach(StorageMachine::start);
-    }
-
-    private static Runnable pauseLoop(SimulatedLoop loop) {
-        loop.pause();
-        return loop::resume;
-    }
-
-    private Runnable isolateEndpoint(Endpoint endpoint) {
-        network.isolate(endpoint);
-        return () -> network.reconnect(endpoint);
-    }
-
-    private Runnable partitionNetwork(BiConsumer<List<Endpoint>, List<Endpoint>> partitioner) {
-        List<Endpoint> all = new ArrayList<>(cluster.listNodeEndpoints());
-        all.addAll(cluster.log.listEndpoints());
-        clients.forEach(client -> all.add(client.getEndpoint()));
-        Collections.shuffle(all, environment.random);
-        int splitIndex = environment.random.nextInt(1, all.size());
-        environment.trace(() -> "first side: "
-                + all.subList(0, splitIndex).stream().map(Endpoint::name).toList());
-        partitioner.accept(all.subList(0, splitIndex), all.subList(splitIndex, all.size()));
-        return network::healPartitions;
-    }
-
-    private Runnable degradeNetwork() {
-        RandomGenerator random = environment.random;
-        network.setConditions(NetworkConditions.RELIABLE
-                .withLatency(Duration.ofNanos(50_000), Duration.ofNanos(environment.drawNanos(0.5, 50)))
-                .withLoss(random.nextDouble(0.2))
-                .withDuplication(random.nextDouble(0.3))
-                .withDelays(random.nextDouble(0.2), Duration.ofNanos(environment.drawNanos(10, 8000))));
-        return () -> network.setConditions(NetworkConditions.RELIABLE);
-    }
-
-    /** Some nodes get no new map while they still reach the ledger, so they keep working in an old epoch. */
-    private Runnable holdOldMaps() {
-        List<Endpoint> nodes = environment.pickElements(cluster.listNodeEndpoints(), environment.random.nextInt(1, 4));
-        environment.trace(() -> "held: " + nodes.stream().map(Endpoint::name).toList());
-        return environment.addFilter(
-                (_, target, message) -> message instanceof Response.MapUpdate && nodes.contains(target));
-    }
-
-    /** Delays third copies and settling, which keeps open the windows in which two copies are all there is. */
-    private Runnable dropSyncRequests(StorageMachine victim) {
-        Class<?> type = environment.pickElement(List.of(SyncRequest.class, SyncRequest.FetchBlobs.class));
-        int scope = environment.random.nextInt(3);
-        return environment.addFilter((source, target, message) ->
-                type.isInstance(message) && (scope == 0 || victim.getEndpoint().equals(scope == 1 ? source : target)));
-    }
-
-    private Runnable slowDisk(StorageMachine victim) {
-        victim.setDiskLatency(1, environment.pickElement(List.of(300, 3000, 10_000)));
-        return victim::resetDiskLatency;
-    }
-
-    /** A disk that is empty stays usable: no process can format a directory without space. */
-    private static Runnable fillDisk(StorageMachine victim) {
-        SimulatedDisk disk = victim.getDisk();
-        if (victim.isRunning()) {
-            disk.setCapacityBytes(disk.getAllocatedBytes());
-        }
-        return () -> disk.setCapacityBytes(Long.MAX_VALUE);
-    }
-
-    private Runnable shiftClocks(StorageMachine victim) {
-        victim.shiftWallClock(environment.random.nextLong(-HOUR_MILLIS, HOUR_MILLIS));
-        pickMember().shiftWallClock(environment.random.nextLong(-HOUR_MILLIS, HOUR_MILLIS));
-        return FaultInjector::skipRepair;
-    }
-
-    private static Runnable killMembers(List<LedgerMember> members) {
-        members.forEach(LedgerMember::stop);
-        return () -> members.forEach(LedgerMember::start);
-    }
-
-    private static Runnable pauseMember(LedgerMember member) {
-        return member.isRunning() ? pauseLoop(member.getLoop()) : FaultInjector::skipRepair;
-    }
-
-    /** Returns the leader more often than the others. */
-    private LedgerMember pickMember() {
-        LedgerMember leader = cluster.log.findLeader();
-        return leader != null && environment.drawChance(0.6)
-                ? leader
-                : environment.pickElement(cluster.log.listMembers());
     }
 }

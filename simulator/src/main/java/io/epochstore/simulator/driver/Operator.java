@@ -1,28 +1,37 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.NodeHealth;
-import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.coordinator.AdminResult;
-import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.OperationView;
+import io.epochstore.simulator.check.AdvisedRequest;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.check.LedgerChecker;
 import io.epochstore.simulator.check.Traces;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.LedgerMember;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Sends requests to the ledger's admin interface, and stops the nodes that it may stop. */
+/** Sends requests to the ledger's admin interface. */
 public final class Operator {
+    static final String ACCEPTED = "ACCEPTED";
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
     private final Cluster cluster;
     private final Environment environment;
     private final LedgerChecker checker;
@@ -44,57 +53,43 @@ public final class Operator {
             OperationType type,
             List<String> nodeNames,
             Consumer<AdminResult<OperationView>> callback) {
-        OperationRequest request = createRequest(type, nodeNames);
-        environment.trace(() -> "operator asks %s for %s of %s".formatted(member, type, nodeNames));
-        checker.recordRequest(request);
-        member.callAdmin(admin -> admin.submitOperation(request, false, result -> {
-            String answer = switch (result) {
-                case AdminResult.Success(OperationView view) ->
-                    view.state() == OperationState.REFUSED ? "REFUSED" : "ACCEPTED";
-                case AdminResult.Failure(RejectionCode code, String _) -> code.name();
-            };
-            environment.countPath("operator." + answer);
-            environment.trace(() -> "operator gets %s for %s of %s".formatted(answer, type, nodeNames));
-            if (!answer.equals("ACCEPTED") && !answer.equals(RejectionCode.OUTCOME_UNKNOWN.name())) {
-                checker.recordRefusal(request);
-            }
-            callback.accept(result);
-        }));
+        submitRequest(member, createRequest(type, nodeNames, List.of()), callback);
     }
 
-    public void declareLostDigests(List<Digest> digests) {
-        environment.trace(() -> "operator declares the loss of " + Traces.formatMessage(digests));
-        OperationRequest request =
-                new OperationRequest(OperationType.DECLARE_LOSS, List.of(), digests, "simulator", "", null, null);
-        pickMember().callAdmin(admin -> admin.submitOperation(request, false, _ -> {}));
+    /** Runs the simulation until the leader has answered. Empty if there is none. */
+    public Optional<ClusterView> fetchClusterView() {
+        return callLeader(LedgerAdmin::describeCluster);
     }
 
-    public void cancelOperation(long operationId) {
+    static List<AdvisedRequest> listAdvice(ClusterView view) {
+        return view.checks().stream()
+                .filter(check -> check.code().equals("NO_COVER"))
+                .map(check -> new AdvisedRequest(OperationType.DECLARE_LOSS, check.nodes(), List.of()))
+                .distinct()
+                .toList();
+    }
+
+    /** Runs the simulation until the leader has answered a dry run of {@code advice}. Empty if there is none. */
+    Optional<String> fetchDryRunAnswer(AdvisedRequest advice) {
+        OperationRequest request = createRequest(advice.type(), advice.nodes(), advice.digests());
+        return this.<AdminResult<OperationView>>callLeader(
+                        (admin, callback) -> admin.submitOperation(request, true, callback))
+                .map(Operator::describeResult);
+    }
+
+    void submitAdvice(AdvisedRequest advice) {
+        environment.countPath("advice." + advice.type());
+        submitRequest(pickMember(), createRequest(advice.type(), advice.nodes(), advice.digests()), _ -> {});
+    }
+
+    void changeSetting(Setting setting, String value) {
+        pickMember()
+                .callAdmin(admin -> admin.changeSettings(Map.of(setting.getKey(), value), "simulator", "", _ -> {}));
+    }
+
+    void cancelOperation(long operationId) {
         environment.trace(() -> "operator cancels operation " + operationId);
         pickMember().callAdmin(admin -> admin.cancelOperation(operationId, "simulator", _ -> {}));
-    }
-
-    /** Does one random thing that an operator can do, sensible or not. */
-    public void actRandomly() {
-        List<Operation> active = cluster.log.getState().listActiveOperations();
-        int choice = environment.random.nextInt(100);
-        if (choice < 22) {
-            submitToRandomNodes(OperationType.DRAIN, state -> state == NodeState.ACTIVE);
-        } else if (choice < 42) {
-            submitToRandomNodes(OperationType.MAINTENANCE, state -> state == NodeState.ACTIVE);
-        } else if (choice < 68) {
-            submitToRandomNodes(OperationType.RESUME, state -> state != NodeState.ACTIVE && state != NodeState.PENDING);
-        } else if (choice < 78) {
-            submitToRandomNodes(OperationType.ADD, state -> state == NodeState.PENDING);
-        } else if (choice < 84) {
-            submitToRandomNodes(OperationType.RETIRE, _ -> true);
-        } else if (choice < 88) {
-            declareAbsentNodesLost();
-        } else if (choice < 94 && !active.isEmpty()) {
-            cancelOperation(environment.pickElement(active).id());
-        } else {
-            readViews();
-        }
     }
 
     /** Returns the leader, and sometimes another member. */
@@ -105,33 +100,12 @@ public final class Operator {
                 : leader;
     }
 
-    private void submitToRandomNodes(OperationType type, Predicate<NodeState> isSuitable) {
-        boolean isMistake = environment.drawChance(0.05);
-        List<String> names = cluster.getMap().nodes().stream()
-                .filter(node -> isMistake || (node.state() != NodeState.RETIRED && isSuitable.test(node.state())))
-                .map(NodeInfo::name)
-                .toList();
-        if (!names.isEmpty()) {
-            submitOperation(type, environment.pickElements(names, environment.drawChance(0.75) ? 1 : 2));
-        }
-    }
-
-    /** The operator may be wrong: such a node can return with its data. */
-    private void declareAbsentNodesLost() {
-        List<String> names = cluster.getMap().nodes().stream()
-                .filter(node -> node.health() != NodeHealth.UP && node.state() != NodeState.RETIRED)
-                .map(NodeInfo::name)
-                .toList();
-        if (!names.isEmpty()) {
-            submitOperation(OperationType.DECLARE_LOSS, names);
-        }
-    }
-
     /** The views and a dry run must work in any state, and change nothing. */
-    private void readViews() {
+    void readViews() {
         OperationRequest request = createRequest(
                 OperationType.DRAIN,
-                List.of(environment.pickElement(cluster.listMachines()).getName()));
+                List.of(environment.pickElement(cluster.listMachines()).getName()),
+                List.of());
         checker.recordRefusal(request);
         pickMember().callAdmin(admin -> {
             admin.describeCluster(_ -> {});
@@ -142,8 +116,45 @@ public final class Operator {
         });
     }
 
-    private OperationRequest createRequest(OperationType type, List<String> nodeNames) {
+    private void submitRequest(
+            LedgerMember member, OperationRequest request, Consumer<AdminResult<OperationView>> callback) {
+        Supplier<String> description = () -> "%s of %s"
+                .formatted(
+                        request.type(),
+                        request.digests().isEmpty() ? request.nodeNames() : Traces.formatMessage(request.digests()));
+        environment.trace(() -> "operator asks %s for %s".formatted(member, description.get()));
+        checker.recordRequest(request);
+        member.callAdmin(admin -> admin.submitOperation(request, false, result -> {
+            String answer = describeResult(result);
+            environment.countPath("operator." + answer);
+            environment.trace(() -> "operator gets %s for %s".formatted(answer, description.get()));
+            if (!answer.equals(ACCEPTED) && !answer.equals(RejectionCode.OUTCOME_UNKNOWN.name())) {
+                checker.recordRefusal(request);
+            }
+            callback.accept(result);
+        }));
+    }
+
+    private static String describeResult(AdminResult<OperationView> result) {
+        return switch (result) {
+            case AdminResult.Success(OperationView view) ->
+                view.state() == OperationState.REFUSED ? "REFUSED" : ACCEPTED;
+            case AdminResult.Failure(RejectionCode code, String _) -> code.name();
+        };
+    }
+
+    private <T> Optional<T> callLeader(BiConsumer<LedgerAdmin, Consumer<T>> call) {
+        LedgerMember leader = cluster.log.findLeader();
+        List<T> results = new ArrayList<>();
+        if (leader != null && leader.isRunning()) {
+            leader.callAdmin(admin -> call.accept(admin, results::add));
+            environment.scheduler.runUntil(() -> !results.isEmpty(), CALL_TIMEOUT);
+        }
+        return results.stream().findFirst();
+    }
+
+    private OperationRequest createRequest(OperationType type, List<String> nodeNames, List<Digest> digests) {
         String key = "request" + ++requestCount;
-        return new OperationRequest(type, List.copyOf(nodeNames), List.of(), "simulator", "", null, key);
+        return new OperationRequest(type, List.copyOf(nodeNames), digests, "simulator", "", null, key);
     }
 }

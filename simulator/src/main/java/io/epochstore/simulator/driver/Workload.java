@@ -1,5 +1,6 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.client.Evidence;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -29,19 +30,23 @@ public final class Workload implements ClusterListener {
     private final Cluster cluster;
     private final Checkers checkers;
     private final Environment environment;
+    private final Target target;
     private final boolean areReadsGuaranteed;
     private final List<Client> clients = new ArrayList<>();
     private final List<Client> staleClients = new ArrayList<>();
     private final List<Digest> digests = new ArrayList<>();
+    private final double retargetProbability;
     private int remainingLargeBlobs;
     private boolean isRunning;
 
     /** With {@code areReadsGuaranteed}, a failed read of a saved blob is a violation. */
-    public Workload(Cluster cluster, Checkers checkers, boolean areReadsGuaranteed) {
+    public Workload(Cluster cluster, Checkers checkers, Target target, boolean areReadsGuaranteed) {
         this.cluster = cluster;
         this.checkers = checkers;
+        this.target = target;
         this.environment = cluster.environment;
         this.areReadsGuaranteed = areReadsGuaranteed;
+        retargetProbability = environment.pickElement(List.of(0.0, 0.0, 0.3));
         remainingLargeBlobs = environment.drawChance(0.01) ? 2 : 0;
         for (int index = 1; index <= CLIENT_COUNT; index++) {
             clients.add(new Client(cluster, checkers, "client" + index));
@@ -61,6 +66,7 @@ public final class Workload implements ClusterListener {
                 clients.getFirst().putBlob(environment.createBlob(8), _ -> {});
             }
         }
+        writeAndRead(clients.getFirst(), target.getDigest());
         runPeriodically();
     }
 
@@ -101,8 +107,12 @@ public final class Workload implements ClusterListener {
         Client client = pickClient();
         int choice = environment.random.nextInt(100);
         if (digests.isEmpty() || (choice < 40 && digests.size() < MAX_BLOB_COUNT)) {
-            Digest digest = environment.createBlob(drawSize());
+            Digest digest = target.createBlob(drawSize());
             digests.add(digest);
+            if (environment.getContent(digest).length > Limits.MAX_INLINE_BYTES
+                    || environment.drawChance(retargetProbability)) {
+                target.setDigest(digest);
+            }
             writeAndRead(client, digest);
         } else if (choice < 50) {
             writeAndRead(client, pickDigest());
@@ -111,7 +121,9 @@ public final class Workload implements ClusterListener {
         } else if (choice < 90) {
             readBlob(client, drawUnwrittenDigest());
         } else {
-            client.findMissing(List.of(pickDigest(), pickDigest(), drawUnwrittenDigest()));
+            client.findMissing(
+                    List.of(pickDigest(), pickDigest(), drawUnwrittenDigest()),
+                    environment.pickElement(List.of(Evidence.values())));
         }
     }
 
@@ -145,6 +157,9 @@ public final class Workload implements ClusterListener {
     }
 
     private Digest pickDigest() {
+        if (environment.drawChance(0.2)) {
+            return target.getDigest();
+        }
         int first = environment.drawChance(0.6) ? Math.max(0, digests.size() - RECENT_BLOB_COUNT) : 0;
         return environment.pickElement(digests.subList(first, digests.size()));
     }

@@ -1,0 +1,157 @@
+package io.epochstore.simulator.check;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.CopyFault;
+import io.epochstore.simulator.cluster.Invariant;
+import io.epochstore.simulator.cluster.StorageMachine;
+import io.epochstore.testkit.NetworkObserver;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the steps that give up a copy for good, against the bytes on the disks: release, discard and retirement. */
+final class DeletionChecker implements ClusterListener, NetworkObserver {
+    private record Copy(StorageMachine machine, Digest digest) {}
+
+    private final Cluster cluster;
+    private final SavedBlobs savedBlobs;
+    private final KnownHolders knownHolders;
+
+    /** The epoch of the last write that each copy has acknowledged. */
+    private final Map<Copy, Long> writeEpochs = new HashMap<>();
+
+    /** When the last retirement of each node was accepted, by node ID. */
+    private final Map<Integer, Long> retireNanos = new HashMap<>();
+
+    DeletionChecker(Cluster cluster, SavedBlobs savedBlobs, KnownHolders knownHolders) {
+        this.cluster = cluster;
+        this.savedBlobs = savedBlobs;
+        this.knownHolders = knownHolders;
+    }
+
+    @Override
+    public void observeResponse(
+            Endpoint client, Endpoint server, Request request, long receiveNanos, Response response) {
+        if (response instanceof Response.Stored stored) {
+            writeEpochs.put(
+                    new Copy(Objects.requireNonNull(cluster.findMachine(server)), MessageChecker.getDigest(request)),
+                    stored.epoch());
+        } else if (request instanceof SyncRequest.ConfirmHeld confirm && response instanceof Response.Done) {
+            StorageMachine machine = Objects.requireNonNull(cluster.findMachine(server));
+            // The member may answer from a verification for an earlier request about the same set.
+            long startNanos = getSetStartNanos(cluster.log.getMapAt(confirm.epoch()), confirm.partition());
+            for (LogPage.Entry entry : confirm.entries()) {
+                Invariant.RELEASE.require(
+                        findUndeclared(entry.digest()) == null
+                                || machine.getDirectory().hadIntactCopySince(entry.digest(), startNanos),
+                        () -> "%s confirmed %s without an intact copy".formatted(machine, entry.digest()));
+            }
+        }
+    }
+
+    @Override
+    public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
+        cluster.environment.countPath(digests.isEmpty() ? "node.release_of_cursors" : "node.release");
+        // A copy that is destroyed after its confirmation is the same as one destroyed after the release.
+        long startNanos =
+                getSetStartNanos(Objects.requireNonNull(machine.getNode().findMap()), partition);
+        for (Digest digest : digests) {
+            writeEpochs.remove(new Copy(machine, digest));
+            SavedBlob blob = findUndeclared(digest);
+            if (blob != null) {
+                List<StorageMachine> holders = listOtherMachines(
+                        machine, other -> other.getDirectory().hadIntactCopySince(digest, startNanos));
+                Invariant.RELEASE.require(
+                        holders.size() >= ReplicaSet.SIZE,
+                        () -> "%s released %s, which leaves intact copies on %s".formatted(machine, blob, holders));
+            }
+        }
+    }
+
+    @Override
+    public void observeDiscard(StorageMachine machine, Digest digest) {
+        cluster.environment.countPath("node.discard");
+        long writeEpoch = Objects.requireNonNullElse(writeEpochs.remove(new Copy(machine, digest)), 0L);
+        Invariant.DAMAGE_IS_NOT_ABSENCE.require(
+                writeEpoch < savedBlobs.getDeclarationEpoch(digest),
+                () -> "%s discarded %s with writeEpoch=%d and declarationEpoch=%d"
+                        .formatted(machine, digest, writeEpoch, savedBlobs.getDeclarationEpoch(digest)));
+    }
+
+    @Override
+    public void observeCopyFault(String nodeName, Predicate<Digest> isAffected, CopyFault fault) {
+        writeEpochs.keySet().removeIf(copy -> copy.machine.getName().equals(nodeName) && isAffected.test(copy.digest));
+    }
+
+    @Override
+    public void observeAcceptance(LedgerState oldState, Operation operation) {
+        if (operation.getType() == OperationType.RETIRE) {
+            operation.nodeIds().forEach(id -> retireNanos.put(id, cluster.environment.readNanos()));
+        }
+    }
+
+    @Override
+    public void observeCommit(LedgerState oldState, Command command, Transition transition) {
+        for (NodeInfo node : transition.state().map().nodes()) {
+            Long startNanos = node.state() == NodeState.RETIRED ? retireNanos.remove(node.id()) : null;
+            if (startNanos != null) {
+                checkRetirement(node, startNanos);
+            }
+        }
+    }
+
+    /** A node that is still {@code UP} can have its blobs verified elsewhere. For a silent one, the index must do. */
+    private void checkRetirement(NodeInfo node, long startNanos) {
+        StorageMachine machine = cluster.getMachine(node.name());
+        boolean isResponding =
+                node.health() == NodeHealth.UP && machine.isRunning() && cluster.isUndisturbedSince(startNanos);
+        for (SavedBlob blob : savedBlobs.listKnown()) {
+            if (!knownHolders.isKnownHolder(machine, blob)
+                    || !machine.getDirectory().hasIntactCopy(blob.digest)) {
+                continue;
+            }
+            List<StorageMachine> holders = listOtherMachines(
+                    machine,
+                    other -> other.hasRunSince(startNanos)
+                            && (other.getDirectory().hadIntactCopySince(blob.digest, startNanos)
+                                    || (!isResponding && other.getDirectory().wasDamaged(blob.digest))));
+            Invariant.LAST_COPY.require(
+                    !holders.isEmpty(), () -> "%s is retired with the last live copy of %s".formatted(machine, blob));
+        }
+    }
+
+    private long getSetStartNanos(ClusterMap map, int partition) {
+        return cluster.log.getCommitNanos(map.getAssignment(partition).current().startEpoch());
+    }
+
+    private @Nullable SavedBlob findUndeclared(Digest digest) {
+        SavedBlob blob = savedBlobs.findSaved(digest);
+        return blob == null || blob.isDeclaredLost ? null : blob;
+    }
+
+    private List<StorageMachine> listOtherMachines(StorageMachine machine, Predicate<StorageMachine> filter) {
+        return cluster.streamAllMachines()
+                .filter(other -> !other.equals(machine) && filter.test(other))
+                .toList();
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochstore.simulator.check;
+
+import io.epochstore.core.Digest;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.CopyFault;
+import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Decides which copies the ledger must know of, without asking it. A release that a crash undoes, or an old disk, can bring
+ * back copies of which the ledger learns only later.
+ */
+public final class KnownHolders implements ClusterListener {
+    private record Release(String nodeName, int partition) {}
+
+    private final Cluster cluster;
+    private final Map<Release, Long> releaseNanos = new HashMap<>();
+    private final Map<String, Long> faultNanos = new HashMap<>();
+
+    KnownHolders(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Whether {@code machine} has acknowledged {@code blob}, and has held it ever since. */
+    public boolean isKnownHolder(StorageMachine machine, SavedBlob blob) {
+        return blob.acknowledgers.contains(machine.getName())
+                && !cluster.isDuplicated(machine)
+                && faultNanos.getOrDefault(machine.getName(), -1L) < blob.writeNanos
+                && !hasReleasedSince(machine, blob.digest, blob.writeNanos)
+                && machine.holdsCopy(blob.digest);
+    }
+
+    /** Whether the node has ever lost copies. */
+    public boolean hasHadFault(String nodeName) {
+        return faultNanos.containsKey(nodeName);
+    }
+
+    boolean hasReleasedSince(StorageMachine machine, Digest digest, long startNanos) {
+        return releaseNanos.getOrDefault(
+                        new Release(machine.getName(), cluster.getMap().getPartition(digest)), -1L)
+                >= startNanos;
+    }
+
+    @Override
+    public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
+        releaseNanos.put(new Release(machine.getName(), partition), cluster.environment.readNanos());
+    }
+
+    @Override
+    public void observeCopyFault(String nodeName, Predicate<Digest> isAffected, CopyFault fault) {
+        faultNanos.put(nodeName, cluster.environment.readNanos());
+    }
+}

@@ -1,0 +1,264 @@
+package io.epochstore.simulator.cluster;
+
+import io.epochstore.core.Digest;
+import io.epochstore.store.BlobStore;
+import io.epochstore.store.SegmentStore;
+import io.epochstore.store.StoreExecutors;
+import io.epochstore.store.StoreOptions;
+import io.epochstore.store.format.Checkpoint;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.format.MirroredFile;
+import io.epochstore.testkit.SimulatedLoop;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The disk of one machine: the copies that it really holds, and the faults that destroy them. */
+public final class DataDirectory {
+    private record Backup(
+            SimulatedDisk.Snapshot files,
+            @Nullable UUID storeId,
+            Set<Digest> indexedDigests,
+            Map<Digest, Long> damagedSequences) {}
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final String nodeName;
+    private final SimulatedDisk disk;
+    private final RecordInspector records;
+    private final Backup emptyBackup;
+
+    /** When a fault last destroyed an intact copy of each blob. */
+    private final Map<Digest, Long> destructionNanos = new HashMap<>();
+
+    /** The sequence of the last record of each blob that a fault has damaged. */
+    private Map<Digest, Long> damagedSequences = new HashMap<>();
+
+    /** While no store is open, the copies that the next one must recover. */
+    private Set<Digest> closedDigests = Set.of();
+
+    private @Nullable BlobStore store;
+    private @Nullable UUID storeId;
+    private String lastLockId = "";
+    private Backup backup;
+
+    /** When the last failures of opens and reads ended, or {@link Long#MAX_VALUE} while they last. */
+    private long readFailureEndNanos = -1;
+
+    DataDirectory(Cluster cluster, String nodeName) {
+        this.cluster = cluster;
+        this.environment = cluster.environment;
+        this.nodeName = nodeName;
+        disk = new SimulatedDisk(environment.scheduler.splitRandom());
+        records = new RecordInspector(environment, disk, cluster.corruptHeaders);
+        emptyBackup = new Backup(disk.takeSnapshot(), null, Set.of(), Map.of());
+        backup = emptyBackup;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns null while the directory is empty. */
+    public @Nullable UUID findStoreId() {
+        return storeId;
+    }
+
+    /** Whether the device has the blob's bytes, and the store has not given them up. */
+    public boolean hasIntactCopy(Digest digest) {
+        return isIndexed(digest) && records.findIntactRecord(digest) != null;
+    }
+
+    /** Whether there is an intact copy, or was one until a fault at or after {@code startNanos}. */
+    public boolean hadIntactCopySince(Digest digest, long startNanos) {
+        return hasIntactCopy(digest) || wasDestroyedSince(digest, startNanos);
+    }
+
+    public boolean wasDestroyedSince(Digest digest, long startNanos) {
+        return destructionNanos.getOrDefault(digest, -1L) >= startNanos;
+    }
+
+    /** Whether the store has a copy that is intact, or that only an injected fault has damaged. */
+    public boolean hasCopy(Digest digest) {
+        return isIndexed(digest) && (wasDamaged(digest) || records.findIntactRecord(digest) != null);
+    }
+
+    /** Whether a fault has ever damaged a record of the blob. It may have been repaired since. */
+    public boolean wasDamaged(Digest digest) {
+        return damagedSequences.containsKey(digest);
+    }
+
+    public List<Digest> listIndexedDigests() {
+        return environment.contents.keySet().stream().filter(this::isIndexed).toList();
+    }
+
+    public boolean hadReadFailuresSince(long startNanos) {
+        return readFailureEndNanos >= startNanos;
+    }
+
+    /** Runs {@code injection}, which makes opens or reads fail, and returns the action that ends all such failures. */
+    public Runnable failReads(Consumer<SimulatedDisk> injection) {
+        injection.accept(disk);
+        readFailureEndNanos = Long.MAX_VALUE;
+        return () -> {
+            disk.clearReadFaults();
+            readFailureEndNanos = environment.readNanos();
+        };
+    }
+
+    /** Flips a bit of the blob's record, which the store does not notice until it reads it. */
+    public void corruptCopy(Digest digest) {
+        applyDamage(List.of(digest), () -> records.corruptRecords(digest));
+    }
+
+    /** Deletes the file that holds the blob's record, and the summary that lists it. No store may be open. */
+    public void deleteFileOf(Digest digest) {
+        RecordInspector.Location location = records.findIntactRecord(digest);
+        if (location != null) {
+            applyDamage(environment.contents.keySet(), () -> deleteWithSummary(location.fileName()));
+        }
+    }
+
+    /** Copies the directory, for a later {@link #restoreBackup}. */
+    public void takeBackup() {
+        backup = createBackup();
+    }
+
+    /** Exchanges the directory with its backup, so a second call undoes the first. */
+    void restoreBackup() {
+        Backup old = backup;
+        takeBackup();
+        replaceFiles(old, CopyFault.UNDETECTED_LOSS);
+    }
+
+    void erase() {
+        backup = emptyBackup;
+        replaceFiles(emptyBackup, CopyFault.DETECTED_LOSS);
+    }
+
+    void copyFrom(DataDirectory source) {
+        replaceFiles(source.createBackup(), CopyFault.UNDETECTED_LOSS);
+    }
+
+    /** Recovers the store, and checks that it has every copy or reports its loss. */
+    BlobStore openStore(SimulatedLoop loop, Executor executor) throws IOException {
+        List<Digest> damagedDigests = closedDigests.stream()
+                .filter(digest -> wasDamaged(digest) && !hasIntactCopy(digest))
+                .toList();
+        // After a power loss, a damaged record that no checkpoint lists looks like a torn write.
+        long sequenceLimit =
+                damagedDigests.isEmpty() || disk.getLockId().equals(lastLockId) ? Long.MAX_VALUE : readSequenceLimit();
+        BlobStore opened = SegmentStore.open(
+                disk, loop, StoreExecutors.of(executor), StoreOptions.createTiny(Cluster.CLUSTER_ID, nodeName));
+        store = opened;
+        lastLockId = disk.getLockId();
+        storeId = opened.getStoreId();
+        for (Digest digest : closedDigests) {
+            if (hasCopy(digest)) {
+                continue;
+            }
+            Invariant.DURABLE_COPY.require(
+                    damagedDigests.contains(digest) || hadReadFailuresSince(environment.readNanos()),
+                    () -> "%s did not recover its durable copy of %s".formatted(nodeName, digest));
+            boolean isReported =
+                    opened.listLostPartitions().contains(cluster.getMap().getPartition(digest));
+            Invariant.DAMAGE_IS_NOT_ABSENCE.require(
+                    isReported
+                            || (damagedDigests.contains(digest)
+                                    && damagedSequences.getOrDefault(digest, 0L) >= sequenceLimit),
+                    () -> "%s dropped its record of %s, and reports no loss".formatted(nodeName, digest));
+            environment.countPath(isReported ? "disk.reported_record_loss" : "disk.record_loss_before_checkpoint");
+            reportFault(digest::equals, isReported ? CopyFault.DETECTED_LOSS : CopyFault.UNDETECTED_LOSS);
+        }
+        return opened;
+    }
+
+    void closeStore() {
+        closedDigests = new LinkedHashSet<>(listIndexedDigests());
+        store = null;
+    }
+
+    private boolean isIndexed(Digest digest) {
+        return store == null ? closedDigests.contains(digest) : store.getBlobSize(digest) >= 0;
+    }
+
+    private Backup createBackup() {
+        return new Backup(
+                disk.takeSnapshot(),
+                storeId,
+                new LinkedHashSet<>(listIndexedDigests()),
+                new HashMap<>(damagedSequences));
+    }
+
+    private void replaceFiles(Backup replacement, CopyFault fault) {
+        environment.trace(() -> "the disk of %s is replaced: %s".formatted(nodeName, fault));
+        listIndexedDigests().stream()
+                .filter(this::hasIntactCopy)
+                .forEach(digest -> destructionNanos.put(digest, environment.readNanos()));
+        disk.restoreSnapshot(replacement.files);
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        storeId = replacement.storeId;
+        closedDigests = replacement.indexedDigests;
+        damagedSequences = new HashMap<>(replacement.damagedSequences);
+        reportFault(_ -> true, fault);
+    }
+
+    /** Runs {@code damage}, and records which of {@code candidates} it has hit. */
+    private void applyDamage(Collection<Digest> candidates, Runnable damage) {
+        Map<Digest, Long> sequences = new LinkedHashMap<>();
+        for (Digest digest : candidates) {
+            RecordInspector.Location location = records.findIntactRecord(digest);
+            if (location != null) {
+                sequences.put(digest, records.readSequence(location));
+            }
+        }
+        damage.run();
+        sequences.forEach((digest, sequence) -> {
+            if (records.findIntactRecord(digest) == null) {
+                environment.trace(() -> "the record of %s on %s is damaged".formatted(digest, nodeName));
+                damagedSequences.put(digest, sequence);
+                if (isIndexed(digest)) {
+                    destructionNanos.put(digest, environment.readNanos());
+                }
+            }
+        });
+    }
+
+    /** Also corrupts the other records of the file's blobs, since an intact released one would pass for the lost copy. */
+    private void deleteWithSummary(String fileName) {
+        environment.contents.keySet().stream()
+                .filter(digest -> records.searchFile(fileName, digest) != null)
+                .forEach(records::corruptRecords);
+        try {
+            disk.deleteFile(fileName);
+            disk.deleteFile(fileName.replace(".segment", ".summary"));
+            disk.syncDirectory();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns a bound on the sequences that the checkpoint lists. Reads a clone, on which no injected fault acts. */
+    private long readSequenceLimit() throws IOException {
+        SimulatedDisk clone = new SimulatedDisk(environment.scheduler.splitRandom());
+        clone.restoreSnapshot(disk.takeSnapshot());
+        byte[] bytes = new MirroredFile(clone, FileNames.CHECKPOINT).load();
+        return bytes == null ? 0 : Checkpoint.decode(bytes).sequenceLimit();
+    }
+
+    private void reportFault(Predicate<Digest> isAffected, CopyFault fault) {
+        cluster.notifyListeners(listener -> listener.observeCopyFault(nodeName, isAffected, fault));
+    }
+}

@@ -1,0 +1,132 @@
+package io.epochstore.simulator.driver;
+
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Transition;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterListener;
+import io.epochstore.simulator.cluster.Environment;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides when faults begin and when the operator acts: at random intervals, shortly after another fault, and shortly
+ * after the target partition has got a new replica set.
+ */
+public final class FaultSchedule implements ClusterListener {
+    private static final List<Integer> DURATION_SECONDS = List.of(6, 10, 16, 28);
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final Mode mode;
+    private final Target target;
+    private final Workload workload;
+    private final FaultInjector injector;
+    private final RandomOperator operator;
+    private final List<Fault> transientFaults;
+    private final List<Fault> destructiveFaults;
+    private final double followUpProbability;
+    private final double minFaultMillis;
+    private int remainingDestructiveCount;
+    private boolean isRunning;
+
+    public FaultSchedule(
+            Cluster cluster, Mode mode, Target target, Workload workload, FaultInjector injector, Operator operator) {
+        this.cluster = cluster;
+        this.environment = cluster.environment;
+        this.mode = mode;
+        this.target = target;
+        this.workload = workload;
+        this.injector = injector;
+        this.operator = new RandomOperator(cluster, target, operator);
+        List<Fault> faults = mode.drawFaults(environment);
+        environment.trace(() -> "faults=" + faults);
+        transientFaults =
+                faults.stream().filter(fault -> !fault.isDestructive()).toList();
+        destructiveFaults = faults.stream().filter(Fault::isDestructive).toList();
+        followUpProbability = environment.pickElement(List.of(0.0, 0.2, 0.4));
+        minFaultMillis = environment.pickElement(List.of(100, 3000));
+        remainingDestructiveCount =
+                destructiveFaults.isEmpty() ? 0 : environment.random.nextInt(1, mode == Mode.CORRUPTION ? 13 : 5);
+    }
+
+    /** Returns after a random time, with the last faults still active. */
+    public void runFaults() {
+        Duration duration = Duration.ofSeconds(environment.pickElement(DURATION_SECONDS));
+        isRunning = true;
+        cluster.addListener(this);
+        repeatRandomly(environment.pickElement(List.of(1500, 4000, 8000)), this::injectTransientFault);
+        repeatRandomly(environment.pickElement(List.of(1500, 4000, 20_000)), operator::actRandomly);
+        if (destructiveFaults.contains(Fault.OLD_DISK)) {
+            repeatRandomly(2000, () -> target.pickMachine().getDirectory().takeBackup());
+        }
+        if (environment.drawChance(mode == Mode.CORRUPTION ? 0.7 : 0.1)) {
+            repeatRandomly(2000, operator::followAdvice);
+        }
+        if (environment.drawChance(mode == Mode.SPLIT_BRAIN ? 0.5 : 0.05)) {
+            repeatRandomly(2000, operator::declareAbsentNodesLost);
+        }
+        for (int index = 0; index < remainingDestructiveCount; index++) {
+            environment.scheduler.schedule(
+                    environment.random.nextLong(duration.toNanos()), this::injectDestructiveFault);
+        }
+        environment.scheduler.runFor(duration);
+        isRunning = false;
+    }
+
+    @Override
+    public void observeCommit(LedgerState oldState, Command command, Transition transition) {
+        if (isRunning
+                && transition.delta() != null
+                && target.getAssignment().current().startEpoch()
+                        == cluster.getMap().epoch()) {
+            scheduleFollowUp();
+        }
+    }
+
+    private void scheduleFollowUp() {
+        if (environment.drawChance(followUpProbability)) {
+            scheduleAction(
+                    environment.drawNanos(1, 3000),
+                    environment.pickElement(
+                            List.of(this::injectTransientFault, this::injectDestructiveFault, operator::actRandomly)));
+        }
+    }
+
+    private void repeatRandomly(double maxIntervalMillis, Runnable action) {
+        scheduleAction(environment.drawNanos(maxIntervalMillis / 30, maxIntervalMillis), () -> {
+            action.run();
+            repeatRandomly(maxIntervalMillis, action);
+        });
+    }
+
+    private void injectTransientFault() {
+        injectAmidTraffic(environment.pickElement(transientFaults));
+    }
+
+    private void injectDestructiveFault() {
+        if (remainingDestructiveCount > 0) {
+            remainingDestructiveCount--;
+            injectAmidTraffic(environment.pickElement(destructiveFaults));
+        }
+    }
+
+    /** Starts requests, and injects the fault while they are in flight. */
+    private void injectAmidTraffic(Fault fault) {
+        workload.startBurst(2, 2);
+        scheduleAction(environment.drawNanos(0.5, 8), () -> {
+            if (mode != Mode.SINGLE_CRASH || !injector.hasActiveFault()) {
+                injector.injectFault(fault, target.pickMachine(), environment.drawNanos(minFaultMillis, 15_000));
+                scheduleFollowUp();
+            }
+        });
+    }
+
+    private void scheduleAction(long delayNanos, Runnable action) {
+        environment.scheduler.schedule(delayNanos, () -> {
+            if (isRunning) {
+                action.run();
+            }
+        });
+    }
+}
