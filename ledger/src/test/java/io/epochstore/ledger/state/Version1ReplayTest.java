@@ -12,8 +12,8 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Replays logs that release 0.1.0 wrote in its simulator. Each file of the archive has the number of entries, and for each
- * entry its length, its bytes and the CRC32C of the snapshot after it. The archive is never written again.
+ * Replays logs that release 0.1.0 wrote, in its simulator and from random commands. Each file of the archive has the number
+ * of entries, and for each entry its length, its bytes and the CRC32C of the snapshot after it. Never write the archive again.
  */
 class Version1ReplayTest {
     private static final Codec<LedgerState> VERSION_1_CODEC = Codecs.derive(LedgerState.class, 1);
