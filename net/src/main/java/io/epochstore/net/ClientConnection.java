@@ -2,6 +2,9 @@ package io.epochstore.net;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
@@ -9,6 +12,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -19,7 +23,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +48,13 @@ final class ClientConnection extends FramedConnection {
     private final NettyTransport transport;
     private final Endpoint target;
     private final PendingRequests pendingRequests = new PendingRequests();
+    private final Handshake.Hello hello;
+
+    /** One for each older version that this process supports. Empty once the server has selected a version. */
+    private final List<FallbackQueue> fallbackQueues = new ArrayList<>();
+
+    private Codec<Request> requestCodec = Request.CODEC;
+    private Codec<Response> responseCodec = Response.CODEC;
 
     /** How long requests fail without a new attempt after this connection closes; 0 once it is established. */
     private long backoffNanos;
@@ -58,17 +71,22 @@ final class ClientConnection extends FramedConnection {
             NettyTransport transport,
             Endpoint target,
             Lane lane,
+            Handshake.Hello hello,
             @Nullable ClientConnection predecessor) {
         super(loop, lane == Lane.STREAM);
         this.transport = transport;
         this.target = target;
+        this.hello = hello;
         backoffNanos = Math.clamp(
                 predecessor == null ? 0 : 2 * predecessor.backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     }
 
-    void connect(@Nullable UUID clusterId, @Nullable ClientCredentials credentials) {
-        var hello = new Handshake.Hello(clusterId, target.name(), credentials == null ? "" : credentials.getToken());
-        if (writeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC, hello, Handshake.MAX_FRAME_BYTES)) {
+    void connect(@Nullable ClientCredentials credentials) {
+        ProcessVersion ownVersion = transport.getVersion();
+        for (int version = ownVersion.minVersion(); version < ownVersion.maxVersion(); version++) {
+            fallbackQueues.add(new FallbackQueue(version));
+        }
+        if (writeHello(ownVersion.maxVersion())) {
             loop.resolveAddress(target, address -> openSocket(address, credentials));
         } else {
             close(ErrorCode.TOO_LARGE, "the token and name exceed %d bytes".formatted(Handshake.MAX_FRAME_BYTES));
@@ -117,12 +135,26 @@ final class ClientConnection extends FramedConnection {
         }
         lastRequestNanos = nowNanos;
         long requestId = pendingRequests.addRequest(handler, nowNanos + timeoutNanos);
-        if (writeFrame(requestId, Request.CODEC, request, Limits.MAX_REQUEST_FRAME_BYTES)) {
-            return null;
+        Failure failure = writeRequest(requestId, request);
+        if (failure != null) {
+            pendingRequests.removeRequest(requestId);
         }
-        pendingRequests.removeRequest(requestId);
-        return createFailure(
-                ErrorCode.TOO_LARGE, "the request exceeds %d bytes".formatted(Limits.MAX_REQUEST_FRAME_BYTES));
+        return failure;
+    }
+
+    private @Nullable Failure writeRequest(long requestId, Request request) {
+        try {
+            if (!writeFrame(requestId, requestCodec, request, Limits.MAX_REQUEST_FRAME_BYTES)) {
+                return createFailure(
+                        ErrorCode.TOO_LARGE, "the request exceeds %d bytes".formatted(Limits.MAX_REQUEST_FRAME_BYTES));
+            }
+        } catch (VersionException e) {
+            return createFailure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage()));
+        }
+        for (int index = 0; index < fallbackQueues.size(); index++) {
+            fallbackQueues.get(index).addRequest(requestId, request);
+        }
+        return null;
     }
 
     /** Fails the requests that are past their deadline, and closes the connection if it is silent or idle. */
@@ -148,6 +180,7 @@ final class ClientConnection extends FramedConnection {
             closeFailure = failure;
             closeNanos = loop.readNanos();
             closeSocket();
+            clearFallbackQueues();
             failRequests(pendingRequests.removeAllRequests(), failure);
         }
     }
@@ -169,7 +202,7 @@ final class ClientConnection extends FramedConnection {
             handleStatus(body);
             return;
         }
-        Response response = decodeBody(Response.CODEC, body);
+        Response response = decodeBody(responseCodec, body);
         if (response != null) {
             Consumer<Response> handler = pendingRequests.removeRequest(requestId);
             if (handler != null) {
@@ -206,11 +239,14 @@ final class ClientConnection extends FramedConnection {
     }
 
     private void handleStatus(ByteBuf body) {
-        Handshake.Status status = decodeBody(Handshake.STATUS_CODEC, body);
-        if (status == null) {
+        Handshake.Envelope<Handshake.Status> envelope = decodeBody(Handshake.STATUS_CODEC, body);
+        if (envelope == null) {
             return;
         }
-        Failure failure = status.failure();
+        Handshake.Status status = envelope.body();
+        Failure failure = transport.getVersion().negotiateVersion(envelope.sender()) == 0
+                ? Handshake.createVersionFailure(transport.getVersion(), envelope.sender())
+                : status.failure();
         if (failure != null) {
             close(failure.code(), failure.message());
             return;
@@ -218,9 +254,41 @@ final class ClientConnection extends FramedConnection {
         UUID expectedClusterId = transport.pinClusterId(status.clusterId());
         if (expectedClusterId.equals(status.clusterId())) {
             backoffNanos = 0;
+            adoptVersion(envelope.version());
         } else {
             close(ErrorCode.WRONG_TARGET, "clusterId=%s, expected %s".formatted(status.clusterId(), expectedClusterId));
         }
+    }
+
+    private boolean writeHello(int version) {
+        var envelope = new Handshake.Envelope<>(version, hello, transport.getVersion());
+        return writeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC, envelope, Handshake.MAX_FRAME_BYTES);
+    }
+
+    /** Repeats the requests that the server has ignored, if it has selected an older version than theirs. */
+    private void adoptVersion(int version) {
+        Map<Long, String> errorsByRequestId = Map.of();
+        for (FallbackQueue queue : fallbackQueues) {
+            if (queue.version == version) {
+                requestCodec = Codecs.derive(Request.class, version);
+                responseCodec = Codecs.derive(Response.class, version);
+                writeHello(version);
+                writeFrames(queue.frames);
+                errorsByRequestId = queue.errorsByRequestId;
+            }
+        }
+        clearFallbackQueues();
+        errorsByRequestId.forEach((requestId, message) -> {
+            Consumer<Response> handler = pendingRequests.removeRequest(requestId);
+            if (handler != null) {
+                deliverResponse(handler, createFailure(ErrorCode.INCOMPATIBLE_VERSION, message));
+            }
+        });
+    }
+
+    private void clearFallbackQueues() {
+        fallbackQueues.forEach(queue -> queue.frames.clear());
+        fallbackQueues.clear();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.VersionException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.FileRegion;
@@ -44,7 +45,12 @@ final class FrameQueue {
         }
         ByteBuf buffer = shared;
         int startIndex = buffer.writerIndex();
-        codec.write(buffer.writeInt(0).writeLong(requestId), body);
+        try {
+            codec.write(buffer.writeInt(0).writeLong(requestId), body);
+        } catch (VersionException e) {
+            buffer.writerIndex(startIndex);
+            throw e;
+        }
         int frameBytes = buffer.writerIndex() - startIndex - Integer.BYTES;
         if (frameBytes > maxFrameBytes) {
             buffer.writerIndex(startIndex);
@@ -55,6 +61,14 @@ final class FrameQueue {
             closeSharedBuffer();
         }
         return Integer.BYTES + frameBytes;
+    }
+
+    /** Moves all frames of {@code source} to the end of this queue, and returns their size. */
+    long moveFramesFrom(FrameQueue source) {
+        closeSharedBuffer();
+        source.closeSharedBuffer();
+        source.parts.forEach(part -> parts.addLast(part.retain()));
+        return source.clear();
     }
 
     /** Removes the next bytes, as a direct buffer or a file region that the caller must release. The queue is not empty. */

@@ -18,6 +18,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,10 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         return unparsedByteCount;
     }
 
+    final @Nullable SocketAddress getRemoteAddress() {
+        return context == null ? null : context.channel().remoteAddress();
+    }
+
     final boolean isClosed() {
         return isClosed;
     }
@@ -119,6 +124,12 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         scheduleFlush();
         addUnsentBytes(byteCount);
         return true;
+    }
+
+    /** Queues the frames of {@code source}, which is then empty. */
+    final void writeFrames(FrameQueue source) {
+        scheduleFlush();
+        addUnsentBytes(output.moveFramesFrom(source));
     }
 
     /** Drops all input from now on. */

@@ -3,12 +3,14 @@ package io.epochstore.net;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The frames with request ID {@link #FRAME_ID}. Each starts with the magic number and the wire version. */
+/** The frames with request ID {@link #FRAME_ID}. Their layout never changes, so that any two releases can name each other. */
 final class Handshake {
     static final long FRAME_ID = 0;
     static final int MAX_FRAME_BYTES = 4096;
@@ -16,13 +18,21 @@ final class Handshake {
     /** "EPST" in ASCII. */
     static final int MAGIC = 0x45505354;
 
-    static final int WIRE_VERSION = 1;
+    private static final int LAYOUT_VERSION = 2;
 
-    static final Codec<Hello> HELLO_CODEC = addPreamble(Codecs.derive(Hello.class));
-    static final Codec<Status> STATUS_CODEC = addPreamble(Codecs.derive(Status.class));
+    static final Codec<Envelope<Hello>> HELLO_CODEC = createCodec(Hello.class);
+    static final Codec<Envelope<Status>> STATUS_CODEC = createCodec(Status.class);
 
     /**
-     * The client's first frame. Requests may follow it at once.
+     * The content of a handshake frame.
+     *
+     * @param version the version of the sender's following frames
+     */
+    record Envelope<T>(int version, T body, ProcessVersion sender) {}
+
+    /**
+     * The client's first frame. Requests may follow it at once. If the server selects a lower version than theirs, it
+     * ignores them until the client repeats this frame.
      *
      * @param clusterId null if the client does not know it yet
      * @param token empty if the client has none
@@ -39,24 +49,36 @@ final class Handshake {
 
     private Handshake() {}
 
-    private static <T> Codec<T> addPreamble(Codec<T> codec) {
+    /** Returns the failure for two processes that have no version in common. */
+    static Failure createVersionFailure(ProcessVersion clientVersion, ProcessVersion serverVersion) {
+        // Version 1 cannot decode INCOMPATIBLE_VERSION.
+        return new Failure(
+                clientVersion.maxVersion() == 1 ? ErrorCode.WRONG_TARGET : ErrorCode.INCOMPATIBLE_VERSION,
+                "no common version: the caller runs %s, and the server runs %s"
+                        .formatted(clientVersion, serverVersion));
+    }
+
+    private static <T> Codec<Envelope<T>> createCodec(Class<T> bodyType) {
+        Codec<T> bodyCodec = Codecs.derive(bodyType, LAYOUT_VERSION);
+        Codec<ProcessVersion> senderCodec = Codecs.derive(ProcessVersion.class, LAYOUT_VERSION);
         return new Codec<>() {
             @Override
-            public void write(ByteBuf output, T value) {
-                codec.write(output.writeInt(MAGIC).writeShort(WIRE_VERSION), value);
+            public void write(ByteBuf output, Envelope<T> envelope) {
+                bodyCodec.write(output.writeInt(MAGIC).writeShort(envelope.version()), envelope.body());
+                if (envelope.version() > 1) {
+                    senderCodec.write(output, envelope.sender());
+                }
             }
 
             @Override
-            public T read(ByteBuf input) {
+            public Envelope<T> read(ByteBuf input) {
                 int magic = input.readInt();
                 if (magic != MAGIC) {
                     throw new DecodeException("magic=0x%08x, expected 0x%08x".formatted(magic, MAGIC));
                 }
                 int version = input.readUnsignedShort();
-                if (version != WIRE_VERSION) {
-                    throw new DecodeException("wireVersion=%d, expected %d".formatted(version, WIRE_VERSION));
-                }
-                return codec.read(input);
+                T body = bodyCodec.read(input);
+                return new Envelope<>(version, body, version > 1 ? senderCodec.read(input) : ProcessVersion.FIRST);
             }
         };
     }

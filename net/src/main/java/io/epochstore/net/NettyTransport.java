@@ -7,6 +7,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * A {@link Transport} with one lazily opened TCP connection for each endpoint and lane. It may be created on any thread
  * and is then confined to its loop, whose closing closes the connections.
  *
- * <p>A refused handshake fails the connection's requests with {@code WRONG_TARGET} or {@code UNAUTHORIZED}.
+ * <p>A refused handshake fails the connection's requests with {@code WRONG_TARGET}, {@code UNAUTHORIZED} or
+ * {@code INCOMPATIBLE_VERSION}.
  */
 public final class NettyTransport implements Transport {
     private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long FULL_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NettyEventLoop loop;
+    private final ProcessVersion version;
     private final @Nullable ClientCredentials credentials;
     private final Map<Lane, Map<Endpoint, ClientConnection>> connectionsByLane = new EnumMap<>(Lane.class);
     private final List<ClientConnection> activeConnections = new ArrayList<>();
@@ -56,6 +59,16 @@ public final class NettyTransport implements Transport {
             @Nullable UUID clusterId,
             @Nullable ClientCredentials credentials,
             @Nullable InetAddress localAddress) {
+        this(loop, clusterId, credentials, localAddress, ProcessVersion.CURRENT);
+    }
+
+    NettyTransport(
+            NettyEventLoop loop,
+            @Nullable UUID clusterId,
+            @Nullable ClientCredentials credentials,
+            @Nullable InetAddress localAddress,
+            ProcessVersion version) {
+        this.version = version;
         this.localAddress = localAddress == null ? null : new InetSocketAddress(localAddress, 0);
         this.loop = loop;
         this.clusterId = clusterId;
@@ -70,9 +83,11 @@ public final class NettyTransport implements Transport {
         Map<Endpoint, ClientConnection> connections = connectionsByLane.computeIfAbsent(lane, _ -> new HashMap<>());
         ClientConnection connection = connections.get(target);
         if (connection == null || connection.isReplaceable(nowNanos)) {
-            connection = new ClientConnection(loop, this, target, lane, connection);
+            var hello =
+                    new Handshake.Hello(clusterId, target.name(), credentials == null ? "" : credentials.getToken());
+            connection = new ClientConnection(loop, this, target, lane, hello, connection);
             connections.put(target, connection);
-            connection.connect(clusterId, credentials);
+            connection.connect(credentials);
         }
         scheduleSweep(nowNanos, nowNanos + timeoutNanos);
         if (connection.activate()) {
@@ -90,6 +105,10 @@ public final class NettyTransport implements Transport {
             clusterId = serverClusterId;
         }
         return clusterId;
+    }
+
+    ProcessVersion getVersion() {
+        return version;
     }
 
     @Nullable

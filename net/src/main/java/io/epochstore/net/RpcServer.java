@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.net.security.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
@@ -9,13 +10,19 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a {@link RequestHandler} over TCP, on one loop and in bounded memory. */
 public final class RpcServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
     /** Past this much memory in requests and responses, the server stops reading from all but the quiet connections. */
     private static final long SOFT_LIMIT_BYTES = 48 << 20;
 
@@ -33,6 +40,7 @@ public final class RpcServer implements AutoCloseable {
 
     private static final int MAX_CONNECTION_COUNT = 50_000;
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final NettyEventLoop loop;
     private final ServerConfig config;
@@ -42,11 +50,13 @@ public final class RpcServer implements AutoCloseable {
     private long usedBytes;
     private long smallWriteBytes;
     private long unparsedBytes;
+    private long nextRefusalLogNanos;
 
     private RpcServer(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
         this.loop = loop;
         this.config = config;
         this.handler = handler;
+        nextRefusalLogNanos = loop.readNanos();
         ServerBootstrap bootstrap = ServerSockets.createBootstrap(loop.getNettyLoop())
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, FramedConnection.RECEIVE_ALLOCATOR)
@@ -113,6 +123,18 @@ public final class RpcServer implements AutoCloseable {
 
     boolean isPastHardLimit() {
         return usedBytes >= HARD_LIMIT_BYTES;
+    }
+
+    /** Logs at a limited rate, since refused peers retry. The message has text from the peer. */
+    void logVersionRefusal(@Nullable SocketAddress address, Failure failure) {
+        long nowNanos = loop.readNanos();
+        if (nowNanos - nextRefusalLogNanos >= 0) {
+            nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL_NANOS;
+            LOG.warn(
+                    "refused a connection from {}: {}",
+                    address,
+                    failure.message().replaceAll("\\P{Print}", "?"));
+        }
     }
 
     void removeConnection(ServerConnection connection) {

@@ -2,6 +2,9 @@ package io.epochstore.net;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
@@ -19,6 +22,7 @@ import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.ssl.SslHandler;
@@ -69,6 +73,13 @@ final class ServerConnection extends FramedConnection {
 
     /** Null unless the roles come from a token. */
     private @Nullable String token;
+
+    private int version = ProcessVersion.CURRENT.maxVersion();
+    private Codec<Request> requestCodec = Request.CODEC;
+    private Codec<Response> responseCodec = Response.CODEC;
+
+    /** Whether the client's frames are of a newer version, and so are ignored until it repeats its hello. */
+    private boolean isAwaitingFallback;
 
     private long inProgressByteCount;
     private boolean hasProgressed;
@@ -144,8 +155,12 @@ final class ServerConnection extends FramedConnection {
             handleHello(body);
             return;
         }
+        if (isAwaitingFallback) {
+            isAwaitingFallback = requestId != Handshake.FRAME_ID;
+            return;
+        }
         int bodyBytes = body.readableBytes();
-        Request request = decodeBody(Request.CODEC, body);
+        Request request = decodeBody(requestCodec, body);
         if (request == null) {
             return;
         }
@@ -201,24 +216,29 @@ final class ServerConnection extends FramedConnection {
     }
 
     private void writeResponse(long requestId, Response response) {
-        boolean isQueued = writeFrame(requestId, Response.CODEC, response, Limits.MAX_RESPONSE_FRAME_BYTES);
-        PayloadCarrier.visitPayloads(response, Payload::release);
-        if (!isQueued) {
-            String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
-            writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
+        try {
+            if (!writeFrame(requestId, responseCodec, response, Limits.MAX_RESPONSE_FRAME_BYTES)) {
+                String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
+                writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
+            }
+        } catch (VersionException e) {
+            writeResponse(requestId, new Failure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage())));
         }
+        PayloadCarrier.visitPayloads(response, Payload::release);
     }
 
     private void writeStatus(@Nullable Failure failure) {
-        var status = new Handshake.Status(config.clusterId(), failure);
+        var status = new Handshake.Envelope<>(
+                version, new Handshake.Status(config.clusterId(), failure), ProcessVersion.CURRENT);
         writeFrame(Handshake.FRAME_ID, Handshake.STATUS_CODEC, status, Handshake.MAX_FRAME_BYTES);
     }
 
     private void handleHello(ByteBuf body) {
-        Handshake.Hello hello = decodeBody(Handshake.HELLO_CODEC, body);
-        if (hello == null) {
+        Handshake.Envelope<Handshake.Hello> envelope = decodeBody(Handshake.HELLO_CODEC, body);
+        if (envelope == null || !negotiateVersion(envelope)) {
             return;
         }
+        Handshake.Hello hello = envelope.body();
         if (hello.clusterId() != null && !hello.clusterId().equals(config.clusterId())) {
             String message =
                     "the server has clusterId=%s, expected %s".formatted(config.clusterId(), hello.clusterId());
@@ -233,6 +253,24 @@ final class ServerConnection extends FramedConnection {
             token = hello.token();
             writeStatus(null);
         }
+    }
+
+    /** Selects the highest common version, or ends the connection and returns false if there is none. */
+    private boolean negotiateVersion(Handshake.Envelope<Handshake.Hello> hello) {
+        int commonVersion = ProcessVersion.CURRENT.negotiateVersion(hello.sender());
+        if (commonVersion == 0) {
+            // A client of version 1 decodes only a status with its own version.
+            version = hello.version();
+            Failure failure = Handshake.createVersionFailure(hello.sender(), ProcessVersion.CURRENT);
+            server.logVersionRefusal(getRemoteAddress(), failure);
+            handleProtocolError(failure);
+            return false;
+        }
+        version = commonVersion;
+        requestCodec = Codecs.derive(Request.class, version);
+        responseCodec = Codecs.derive(Response.class, version);
+        isAwaitingFallback = hello.version() != version;
+        return true;
     }
 
     /** Takes the token's roles, or ends the connection and returns false if it has none. */

@@ -13,6 +13,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,8 +40,8 @@ class FrameFormatTest {
 
     @Test
     void handshakeHasTheDocumentedBytes() {
-        assertThat(HexFormat.of().formatHex(RawConnection.HELLO))
-                .isEqualTo("00000011" + "0000000000000000" + "45505354" + "0001" + "000000");
+        assertThat(HexFormat.of().formatHex(RawConnection.encodeHello(new ProcessVersion("1.0", 2, 3))))
+                .isEqualTo("00000017" + "0000000000000000" + "45505354" + "0003" + "000000" + "03312e30" + "0203");
     }
 
     @Test
@@ -59,10 +60,7 @@ class FrameFormatTest {
 
     @Test
     void namesTheCauseOfABadHandshake() throws IOException {
-        byte[] wrongVersion = RawConnection.HELLO.clone();
-        wrongVersion[17] = 2;
 
-        assertRefused(false, wrongVersion, "wireVersion=2, expected 1");
         assertRefused(false, encodeFrame(1, PUT_BODY), "magic=");
         assertRefused(false, "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII), "Epochstore protocol");
     }

@@ -3,6 +3,7 @@ package io.epochstore.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +12,7 @@ import java.nio.ByteBuffer;
 
 /** A blocking socket that speaks the frame format, or breaks it. */
 final class RawConnection implements AutoCloseable {
-    static final byte[] HELLO =
-            encodeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC.encode(new Handshake.Hello(null, "", "")));
+    static final byte[] HELLO = encodeHello(ProcessVersion.CURRENT);
 
     private final Socket socket;
     private final DataInputStream input;
@@ -22,6 +22,11 @@ final class RawConnection implements AutoCloseable {
         socket.setTcpNoDelay(true);
         socket.setSoTimeout((int) RpcFixture.TIMEOUT.toMillis());
         input = new DataInputStream(socket.getInputStream());
+    }
+
+    static byte[] encodeHello(ProcessVersion sender) {
+        var envelope = new Handshake.Envelope<>(sender.maxVersion(), new Handshake.Hello(null, "", ""), sender);
+        return encodeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC.encode(envelope));
     }
 
     static byte[] encodeFrame(long requestId, byte[] body) {
@@ -42,7 +47,7 @@ final class RawConnection implements AutoCloseable {
     }
 
     Handshake.Status readStatus() throws IOException {
-        return Handshake.STATUS_CODEC.decode(readBody(Handshake.FRAME_ID));
+        return Handshake.STATUS_CODEC.decode(readBody(Handshake.FRAME_ID)).body();
     }
 
     byte[] readBody(long expectedRequestId) throws IOException {

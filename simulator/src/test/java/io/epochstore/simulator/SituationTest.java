@@ -6,6 +6,7 @@ import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeInfo;
@@ -240,7 +241,7 @@ class SituationTest {
                 .network
                 .attach(leader.getEndpoint(), environment.scheduler.createLoop())
                 .setRequestHandler(
-                        (_, responder) -> responder.accept(new Response.MapUpdate(0, new byte[0], List.of())));
+                        (_, responder) -> responder.accept(new Response.MapUpdate(0, NestedValue.EMPTY, List.of())));
         permitMaps.run();
 
         simulation.waitUntil(

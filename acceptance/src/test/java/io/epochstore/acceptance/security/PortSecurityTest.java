@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.Digest;
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
@@ -181,7 +182,7 @@ class PortSecurityTest {
         ProcessEntry.Ledger member = manifest.ledger().getFirst();
         checkRequest(member.toEndpoint(), new LedgerRequest.ProbeMajority(0), Role.PEER);
         checkRequest(member.toEndpoint(), new Request.GetMap(0, 0), Role.READ);
-        checkRequest(Endpoint.parse(member.raftAddress()), new Request.MemberCall(new byte[0]), Role.PEER);
+        checkRequest(Endpoint.parse(member.raftAddress()), new Request.MemberCall(NestedValue.EMPTY), Role.PEER);
     }
 
     /** The test takes over the UDP port of node-4, to which node-1 sends its answers. */

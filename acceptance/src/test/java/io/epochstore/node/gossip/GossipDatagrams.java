@@ -9,7 +9,7 @@ public final class GossipDatagrams {
     private GossipDatagrams() {}
 
     public static byte[] encodePing(UUID clusterId, int senderId, int targetId, long sequence) {
-        return new Datagram(clusterId, senderId, 0, new Datagram.Ping(sequence, targetId), List.of()).encode();
+        return new Datagram(clusterId, senderId, 0, new Datagram.Ping(sequence, targetId), List.of()).encode(0);
     }
 
     /** Returns the sequence number that {@code payload} acknowledges, or nothing for another message. */

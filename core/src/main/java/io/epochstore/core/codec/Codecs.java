@@ -167,6 +167,11 @@ public final class Codecs {
         return switch (type) {
             case Class<?> payloadType
             when payloadType == Payload.class -> create(Codecs::writePayload, Codecs::readPayload);
+            case Class<?> nestedType
+            when nestedType == NestedValue.class ->
+                Codecs.<NestedValue>create(
+                        (output, value) -> writeBytes(output, value.getBytes(version)),
+                        input -> new NestedValue(version, readBytes(input), null));
             case Class<?> recordType
             when recordType.isRecord() -> RecordCodecGenerator.generateCodec(recordType, version);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType, version);

@@ -1,8 +1,7 @@
 package io.epochstore.core.map;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
@@ -29,7 +28,7 @@ public record ClusterMap(
         List<Assignment> assignments,
         List<LostDigest> lostDigests,
         @Since(2) int clusterVersion) {
-    public static final Codec<ClusterMap> CODEC = Codecs.derive(ClusterMap.class);
+    public static final NestedCodec<ClusterMap> CODEC = new NestedCodec<>(ClusterMap.class);
 
     public ClusterMap {
         // Version 1 does not store the field.

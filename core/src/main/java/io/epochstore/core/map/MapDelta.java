@@ -1,9 +1,8 @@
 package io.epochstore.core.map;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.CompressedCodec;
+import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.settings.Settings;
 import java.util.List;
@@ -29,8 +28,8 @@ public record MapDelta(
         @Nullable List<LostDigest> lostDigests,
         @Since(2) int clusterVersion) {
     /** Compressed, because the ledger sends each delta to every node. */
-    public static final Codec<MapDelta> CODEC =
-            new CompressedCodec<>(Codecs.derive(MapDelta.class), Limits.MAX_RESPONSE_FRAME_BYTES);
+    public static final NestedCodec<MapDelta> CODEC =
+            new NestedCodec<>(MapDelta.class, codec -> new CompressedCodec<>(codec, Limits.MAX_RESPONSE_FRAME_BYTES));
 
     /** The new assignment of a partition. The first placement lists every partition. */
     public record Change(int partition, Assignment assignment) {}

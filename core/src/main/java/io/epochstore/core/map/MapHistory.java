@@ -1,5 +1,6 @@
 package io.epochstore.core.map;
 
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response.MapUpdate;
 import java.util.ArrayDeque;
@@ -16,11 +17,11 @@ public final class MapHistory {
     private static final int MAX_DELTA_COUNT = 256;
 
     /** Encoded once, however many processes ask. The last one leads to {@link #map}. */
-    private final Deque<byte[]> encodedDeltas = new ArrayDeque<>();
+    private final Deque<NestedValue> encodedDeltas = new ArrayDeque<>();
 
     private int deltaByteCount;
     private @Nullable ClusterMap map;
-    private byte @Nullable [] encodedMap;
+    private @Nullable NestedValue encodedMap;
 
     public @Nullable ClusterMap findMap() {
         return map;
@@ -52,14 +53,14 @@ public final class MapHistory {
     /** Adopts what {@code update} holds beyond the newest map, and returns whether the epoch rose. */
     public boolean applyUpdate(MapUpdate update) {
         long oldEpoch = getEpoch();
-        if (update.snapshot().length > 0 && update.epoch() > oldEpoch) {
+        if (update.snapshot().getLength() > 0 && update.epoch() > oldEpoch) {
             adoptSnapshot(ClusterMap.CODEC.decode(update.snapshot()));
         }
         long deltaEpoch = update.epoch() - update.deltas().size();
-        for (byte[] encodedDelta : update.deltas()) {
+        for (NestedValue encodedDelta : update.deltas()) {
             deltaEpoch++;
             if (map != null && deltaEpoch == map.epoch() + 1) {
-                append(MapDelta.CODEC.decode(encodedDelta).applyTo(map), encodedDelta);
+                append(MapDelta.CODEC.decode(encodedDelta).applyTo(map), MapDelta.CODEC.prepareRelay(encodedDelta));
             }
         }
         return getEpoch() > oldEpoch;
@@ -69,12 +70,12 @@ public final class MapHistory {
     public MapUpdate createUpdate(long afterEpoch) {
         long missingCount = getEpoch() - afterEpoch;
         if (map == null || missingCount <= 0) {
-            return new MapUpdate(getEpoch(), new byte[0], List.of());
+            return new MapUpdate(getEpoch(), NestedValue.EMPTY, List.of());
         }
         if (afterEpoch > 0 && missingCount <= encodedDeltas.size()) {
             return new MapUpdate(
                     map.epoch(),
-                    new byte[0],
+                    NestedValue.EMPTY,
                     encodedDeltas.stream()
                             .skip(encodedDeltas.size() - missingCount)
                             .toList());
@@ -85,11 +86,11 @@ public final class MapHistory {
         return new MapUpdate(map.epoch(), encodedMap, List.of());
     }
 
-    private void append(ClusterMap nextMap, byte[] encodedDelta) {
+    private void append(ClusterMap nextMap, NestedValue encodedDelta) {
         encodedDeltas.addLast(encodedDelta);
-        deltaByteCount += encodedDelta.length;
+        deltaByteCount += encodedDelta.getLength();
         while (encodedDeltas.size() > MAX_DELTA_COUNT || deltaByteCount > MAX_DELTA_BYTES) {
-            deltaByteCount -= encodedDeltas.removeFirst().length;
+            deltaByteCount -= encodedDeltas.removeFirst().getLength();
         }
         setMap(nextMap);
     }

@@ -2,6 +2,7 @@ package io.epochstore.core.message;
 
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +37,7 @@ public sealed interface Request
      * by {@link Response.MemberResult}.
      */
     @Tag(3)
-    record MemberCall(byte[] payload) implements Request {}
+    record MemberCall(NestedValue payload) implements Request {}
 
     /** Answered by {@link Response.Inventory}, also by a storage node that is not registered. For a ledger's recovery. */
     @Tag(4)

@@ -5,6 +5,7 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
@@ -36,7 +37,7 @@ public sealed interface Response {
      * @param deltas consecutive encoded deltas, the last of which is for {@code epoch}
      */
     @Tag(3)
-    record MapUpdate(long epoch, byte[] snapshot, List<byte[]> deltas) implements Response {}
+    record MapUpdate(long epoch, NestedValue snapshot, List<NestedValue> deltas) implements Response {}
 
     /** The node serves in this incarnation. */
     @Tag(4)
@@ -44,7 +45,7 @@ public sealed interface Response {
 
     /** The result of a {@link Request.MemberCall}. */
     @Tag(5)
-    record MemberResult(byte[] payload) implements Response {}
+    record MemberResult(NestedValue payload) implements Response {}
 
     /** The partitions of which the store {@code storeId} holds blobs, whether or not a map names the node in them. */
     @Tag(6)

@@ -1,5 +1,8 @@
 package io.epochstore.core.settings;
 
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Since;
+import io.epochstore.core.codec.VersionException;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -38,6 +41,14 @@ public enum Setting {
         }
         throw new IllegalArgumentException("unknown setting '%s', expected one of %s"
                 .formatted(key, Arrays.stream(values()).map(Setting::getKey).toList()));
+    }
+
+    /** Throws {@link VersionException} if this setting is marked {@link Since} a version above {@code clusterVersion}. */
+    public void checkAvailable(int clusterVersion) {
+        int firstVersion = Codecs.getFirstVersion(this);
+        if (firstVersion > clusterVersion) {
+            throw new VersionException(getKey(), firstVersion, clusterVersion);
+        }
     }
 
     public String getKey() {

@@ -9,6 +9,9 @@ package io.epochstore.core.version;
 public record ProcessVersion(String release, int minVersion, int maxVersion) {
     public static final ProcessVersion CURRENT = new ProcessVersion("0.2.0", 2, 2);
 
+    /** Stands for a process that reports no version. */
+    public static final ProcessVersion FIRST = new ProcessVersion("0.1.0", 1, 1);
+
     public boolean supportsVersion(int version) {
         return minVersion <= version && version <= maxVersion;
     }
@@ -17,6 +20,11 @@ public record ProcessVersion(String release, int minVersion, int maxVersion) {
     public int negotiateVersion(ProcessVersion peer) {
         int version = Math.min(maxVersion, peer.maxVersion);
         return supportsVersion(version) && peer.supportsVersion(version) ? version : 0;
+    }
+
+    /** Returns the error message for a process of this release that does not support {@code clusterVersion}. */
+    public String describeMismatch(String processName, int clusterVersion) {
+        return "the cluster has committed version %d, but %s runs %s".formatted(clusterVersion, processName, this);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.epochstore.core.codec;
 
 import io.epochstore.core.Payload;
+import io.epochstore.core.version.ProcessVersion;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -59,6 +60,11 @@ final class SampleValues {
             case "String" -> "é" + number;
             case "UUID" -> new UUID(number, ~number);
             case "byte[]" -> Long.toHexString(number).getBytes(StandardCharsets.UTF_8);
+            case "NestedValue" ->
+                new NestedValue(
+                        ProcessVersion.CURRENT.maxVersion(),
+                        Long.toHexString(number).getBytes(StandardCharsets.UTF_8),
+                        null);
             case "Payload" -> new Payload(Long.toHexString(number).getBytes(StandardCharsets.UTF_8));
             default -> throw new IllegalArgumentException("no sample for type=" + type);
         };

@@ -66,6 +66,7 @@ public final class AdminApi implements AutoCloseable {
         addChange(HttpMethod.POST, "/v1/operations", ChangeParser::parseOperation);
         addChange(HttpMethod.POST, "/v1/operations/{id}/cancel", ChangeParser::parseCancellation);
         addChange(HttpMethod.PATCH, "/v1/settings", ChangeParser::parseSettings);
+        addChange(HttpMethod.POST, "/v1/cluster/version", ChangeParser::parseVersion);
         addChange(HttpMethod.POST, "/v1/ledger/members", ChangeParser::parseMembers);
         addChange(HttpMethod.DELETE, "/v1/ledger/members/{name}", ChangeParser::parseMemberRemoval);
 

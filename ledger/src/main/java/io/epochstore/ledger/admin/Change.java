@@ -2,7 +2,9 @@ package io.epochstore.ledger.admin;
 
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.state.OperationRequest;
 import java.util.List;
@@ -10,7 +12,7 @@ import java.util.NavigableMap;
 
 /** A validated request that only the leader can serve, as one member forwards it to another. */
 sealed interface Change {
-    Codec<Change> CODEC = Codecs.derive(Change.class);
+    VersionedCodec<Change> CODEC = new VersionedCodec<>("forwarded request", Change.class);
 
     /** Answered by an {@link OperationView}. */
     @Tag(1)
@@ -25,8 +27,12 @@ sealed interface Change {
     @Tag(4)
     record ChangeMembers(List<MemberAddress> additions, List<String> removedNames) implements Change {}
 
-    /** The leader's HTTP response. */
+    @Tag(5)
+    @Since(2)
+    record CommitVersion(int version, String operator) implements Change {}
+
+    /** The leader's HTTP response, which is the same in every version. */
     record Reply(int statusCode, byte[] json) {
-        static final Codec<Reply> CODEC = Codecs.derive(Reply.class);
+        static final Codec<Reply> CODEC = Codecs.derive(Reply.class, 1);
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.Json;
@@ -10,7 +11,9 @@ import io.epochstore.ledger.raft.rpc.MembershipException;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.state.VersionGate;
 import io.epochstore.ledger.view.OperationView;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -75,8 +78,13 @@ final class ChangeExecutor {
 
     private Change.@Nullable Reply forwardChange(Change change) {
         try {
-            byte[] reply = context.member().forwardRequest(Change.CODEC.encode(change));
+            byte[] reply = context.member()
+                    .forwardRequest(Change.CODEC.encode(
+                            change, context.readState().map().clusterVersion()));
             return reply == null ? null : Change.Reply.CODEC.decode(reply);
+        } catch (VersionException e) {
+            Outcome.Rejected rejection = VersionGate.createRejection(e);
+            throw AdminErrors.createRejection(rejection.code(), rejection.message());
         } catch (IOException e) {
             throw createUnknownOutcome(e);
         }
@@ -97,6 +105,8 @@ final class ChangeExecutor {
                         awaitValue((admin, callback) -> admin.changeSettings(values, operator, reason, callback));
                 yield createReply(HttpResponseStatus.OK, AdminJson.describeSettings(settings));
             }
+            case Change.CommitVersion commit ->
+                createReply(HttpResponseStatus.OK, VersionChange.commitVersion(context, commit));
             case Change.ChangeMembers(var additions, var removedNames) -> {
                 context.member().changeMembers(additions, removedNames);
                 yield createReply(HttpResponseStatus.OK, AdminJson.toDocument(LedgerView.collectView(context)));

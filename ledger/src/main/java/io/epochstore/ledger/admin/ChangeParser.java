@@ -41,6 +41,8 @@ final class ChangeParser {
     private record MembersBody(
             @Nullable List<@Nullable String> add, @Nullable List<@Nullable String> remove) {}
 
+    private record VersionBody(@Nullable Integer version) {}
+
     private static final int MAX_LIST_SIZE = 4096;
 
     private ChangeParser() {}
@@ -86,6 +88,15 @@ final class ChangeParser {
         }
         String reason = checkText("reason", exchange.findQueryParameter("reason"), MAX_REASON_LENGTH);
         return new Change.ChangeSettings(values, parseOperator(exchange, null), reason);
+    }
+
+    static Change parseVersion(HttpExchange exchange) {
+        exchange.checkQueryParameters(List.of());
+        Integer version = exchange.parseJsonBody(VersionBody.class).version();
+        if (version == null || version < 1) {
+            throw HttpException.createInvalidRequest("'version' is %s, expected a positive integer".formatted(version));
+        }
+        return new Change.CommitVersion(version, parseOperator(exchange, null));
     }
 
     static Change parseMembers(HttpExchange exchange) {

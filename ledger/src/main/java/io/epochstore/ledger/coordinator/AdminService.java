@@ -1,8 +1,10 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Transport;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.state.Command;
@@ -14,6 +16,7 @@ import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.state.VersionCommit;
 import io.epochstore.ledger.status.MemberFacts;
 import io.epochstore.ledger.status.StatusReport;
 import io.epochstore.ledger.view.ClusterView;
@@ -109,6 +112,24 @@ final class AdminService implements LedgerAdmin {
                                 new AdminResult.Success<>(ledger.getMap().settings()))));
     }
 
+    @Override
+    public void commitVersion(
+            int version,
+            Map<String, ProcessVersion> memberVersions,
+            String operator,
+            Consumer<AdminResult<ClusterMap>> callback) {
+        if (VersionCommit.findError(memberVersions, version) instanceof String error) {
+            callback.accept(new AdminResult.Failure<>(RejectionCode.INVALID_STATE, error));
+            return;
+        }
+        Command command = new Command.CommitVersion(loop.readWallClockMillis(), version, operator, "");
+        confirmQuorum(
+                RequestValidation.findTextError(List.of(), operator, ""),
+                callback,
+                () -> commitChange(
+                        command, callback, _ -> callback.accept(new AdminResult.Success<>(ledger.getMap()))));
+    }
+
     /** Runs {@code next} unless the input has an error or this member cannot commit. */
     private <T> void confirmQuorum(@Nullable String inputError, Consumer<AdminResult<T>> callback, Runnable next) {
         if (inputError != null) {
@@ -118,8 +139,8 @@ final class AdminService implements LedgerAdmin {
         readFreshState(result -> {
             if (result instanceof AdminResult.Failure<LedgerState>(RejectionCode code, String message)) {
                 callback.accept(new AdminResult.Failure<>(code, message));
-            } else if (ledger.getState().getEpoch() == 0) {
-                // The first leader has not committed epoch 1 yet, so the caller must retry.
+            } else if (!ledger.acceptsDecisions()) {
+                // The first leader has not committed epoch 1 or version 2 yet, so the caller must retry.
                 callback.accept(createNotLeader());
             } else {
                 next.run();

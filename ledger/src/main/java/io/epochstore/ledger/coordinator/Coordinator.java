@@ -63,7 +63,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     public Coordinator(CoordinatorConfig config, EventLoop loop, Transport transport, LedgerLog log) {
         this.config = config;
         this.loop = loop;
-        ledger = new LocalLedger(log);
+        ledger = new LocalLedger(loop, log);
         publisher = new MapPublisher(loop);
         heartbeats = new HeartbeatTable(loop);
         movedBytes = new MovedBytesRecorder(ledger, heartbeats);
@@ -185,6 +185,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         if (isLeader && ledger.getState().getEpoch() == 0) {
             initializeLedger();
         }
+        ledger.convertVersion1();
         publisher.answerDuePolls();
         probeSpacingMicros = computeProbeSpacingMicros();
         NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();

@@ -1,6 +1,8 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.view.ClusterView;
@@ -24,6 +26,17 @@ public interface LedgerAdmin {
     /** Changes all of {@code values} or none, and returns the resulting settings. */
     void changeSettings(
             Map<String, String> values, String operator, String reason, Consumer<AdminResult<Settings>> callback);
+
+    /**
+     * Commits {@code version} if every process supports it, and returns the resulting map.
+     *
+     * @param memberVersions what each ledger member has just reported, by name
+     */
+    void commitVersion(
+            int version,
+            Map<String, ProcessVersion> memberVersions,
+            String operator,
+            Consumer<AdminResult<ClusterMap>> callback);
 
     /** Returns a state that includes every command committed before this call. Concurrent calls share one commit. */
     void readFreshState(Consumer<AdminResult<LedgerState>> callback);

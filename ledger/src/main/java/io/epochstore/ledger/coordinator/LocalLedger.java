@@ -1,11 +1,15 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogStatus;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.VersionGate;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -13,11 +17,14 @@ import java.util.function.Consumer;
 final class LocalLedger {
     private static final long EPOCH_SPACING_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(500);
 
+    private final EventLoop loop;
     private final LedgerLog log;
     private LedgerState state = LedgerState.EMPTY;
     private long appliedIndex;
+    private boolean isConverting;
 
-    LocalLedger(LedgerLog log) {
+    LocalLedger(EventLoop loop, LedgerLog log) {
+        this.loop = loop;
         this.log = log;
     }
 
@@ -52,10 +59,34 @@ final class LocalLedger {
 
     /** Whether this member makes the decisions. */
     boolean isLeader() {
-        return state.getEpoch() > 0 && log.getStatus().isLeader();
+        return acceptsDecisions() && log.getStatus().isLeader();
+    }
+
+    /** Whether the ledger is initialized and past version 1, whose rules apply only to the replay of old entries. */
+    boolean acceptsDecisions() {
+        return state.getEpoch() > 0 && getMap().clusterVersion() > 1;
+    }
+
+    /** On the leader of a ledger of version 1, commits version 2. Later versions are committed by an operator. */
+    void convertVersion1() {
+        if (state.getEpoch() > 0
+                && !acceptsDecisions()
+                && !isConverting
+                && log.getStatus().isLeader()) {
+            isConverting = true;
+            log.submitCommand(
+                    new Command.CommitVersion(loop.readWallClockMillis(), 2, HistoryEntry.LEDGER_OPERATOR, ""),
+                    _ -> isConverting = false);
+        }
     }
 
     void submitCommand(Command command, Consumer<SubmitResult> callback) {
-        log.submitCommand(command, callback);
+        if (!acceptsDecisions() && !(command instanceof Command.Barrier || command instanceof Command.Initialize)) {
+            loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
+        } else if (VersionGate.findRejection(state, command) instanceof Outcome.Rejected rejection) {
+            loop.execute(() -> callback.accept(new SubmitResult.Committed(rejection)));
+        } else {
+            log.submitCommand(command, callback);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.MapHistory;
@@ -107,8 +108,8 @@ final class MapPublisher {
     }
 
     private void sendUpdate(MapUpdate update, Consumer<Response> responder) {
-        long byteCount = update.snapshot().length
-                + update.deltas().stream().mapToLong(delta -> delta.length).sum();
+        long byteCount = update.snapshot().getLength()
+                + update.deltas().stream().mapToLong(NestedValue::getLength).sum();
         long nowNanos = loop.readNanos();
         refillEndNanos = nowNanos + Math.max(0, refillEndNanos - nowNanos) + byteCount * NANOS_PER_BYTE;
         responder.accept(update);

@@ -94,18 +94,22 @@ public sealed interface Command {
 
     /** Raises the cluster's version, after which no process of an older release can run. */
     @Tag(14)
+    @Since(2)
     record CommitVersion(long timeMillis, int version, String operator, String reason) implements Command {}
 
     /** Sets the fullness of each node that is still in the incarnation on which the leader decided. */
     @Tag(15)
+    @Since(2)
     record ChangeFullness(long timeMillis, boolean isFull, NavigableMap<Integer, Long> incarnations)
             implements Command {}
 
     /** Puts a declared loss into effect. A majority of the members has applied the operation's epoch (P9). */
     @Tag(16)
+    @Since(2)
     record ConfirmLoss(long timeMillis, long operationId) implements Command {}
 
     /** Opens the gates of nodes that are declared lost. Every lease below {@code minLeaseEpoch} has expired (P4). */
     @Tag(17)
+    @Since(2)
     record OpenGates(long minLeaseEpoch) implements Command {}
 }

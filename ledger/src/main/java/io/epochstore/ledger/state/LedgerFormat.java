@@ -26,7 +26,7 @@ public final class LedgerFormat {
     }
 
     public static byte[] encodeSnapshot(LedgerState state) {
-        return SNAPSHOT_CODEC.encode(state, 0);
+        return SNAPSHOT_CODEC.encode(state, state.map().clusterVersion());
     }
 
     /** Throws {@link DecodeException} if {@code bytes} is damaged or newer than this build. */

@@ -123,13 +123,17 @@ public final class Registration {
                     "the node belongs to clusterId=%s, and this ledger to clusterId=%s"
                             .formatted(request.clusterId(), state.map().clusterId()));
         }
+        if (VersionGate.findRefusal(state, request) instanceof Response.Failure refusal) {
+            return refusal;
+        }
         if (!isValid(profile)) {
             return createRefusal("name, rack and host need 1 to %d characters, and capacityBytes=%d must be positive"
                     .formatted(MAX_LABEL_LENGTH, profile.capacityBytes()));
         }
         if (state.retiredStoreIds().contains(request.storeId())) {
             return new Response.Failure(
-                    ErrorCode.RETIRED, state.getEpoch(),
+                    ErrorCode.RETIRED,
+                    state.getEpoch(),
                     "the data directory of %s belongs to a retired node; erase it to join as a new node"
                             .formatted(name));
         }

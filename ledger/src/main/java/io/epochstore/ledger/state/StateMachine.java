@@ -1,5 +1,7 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class StateMachine {
     }
 
     private static Transition initialize(Command.Initialize command) {
+        VersionGate.checkSupported(command.clusterVersion());
         Draft draft = new Draft(LedgerState.createEmpty(command.clusterId(), command.partitionBits()));
         draft.setSettings(command.settings());
         draft.setClusterVersion(command.clusterVersion());
@@ -48,8 +51,13 @@ public final class StateMachine {
         Settings settings = oldSettings;
         try {
             for (Map.Entry<String, String> entry : command.values().entrySet()) {
+                // An older build rejects the key as unknown, so this one must reject it too.
+                Setting.parseKey(entry.getKey())
+                        .checkAvailable(draft.getBase().map().clusterVersion());
                 settings = settings.withValue(entry.getKey(), entry.getValue());
             }
+        } catch (VersionException e) {
+            return Transition.createWithoutEpoch(draft.getBase(), VersionGate.createRejection(e));
         } catch (IllegalArgumentException e) {
             return draft.reject(RejectionCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
         }

@@ -1,20 +1,74 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.version.ProcessVersion;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Raises the cluster's committed version. */
-final class VersionCommit {
+/**
+ * Raises the cluster's committed version. The nodes' versions are part of the state, so a registration is ordered either
+ * before the commit, which it then prevents, or after it, and is then refused. The leader checks the members.
+ */
+public final class VersionCommit {
     private VersionCommit() {}
 
     static Transition commitVersion(Draft draft, Command.CommitVersion command) {
-        if (command.version() <= draft.getBase().map().clusterVersion()) {
+        int oldVersion = draft.getBase().map().clusterVersion();
+        if (command.version() == oldVersion) {
             return draft.discard();
         }
-        if (draft.isVersion1()) {
-            Version1Rules.convertState(draft);
+        if (command.version() < oldVersion) {
+            return draft.reject(
+                    RejectionCode.INVALID_STATE,
+                    "cannot commit version %d: the cluster has committed version %d, which is irreversible"
+                            .formatted(command.version(), oldVersion));
         }
+        if (draft.isVersion1()) {
+            // No process of version 1 can connect to a member that proposes this command.
+            Version1Rules.convertState(draft);
+        } else if (findError(collectNodeVersions(draft.getBase()), command.version()) instanceof String error) {
+            return draft.reject(RejectionCode.INVALID_STATE, error);
+        }
+        VersionGate.checkSupported(command.version());
         draft.setClusterVersion(command.version());
+        String reason = "version=" + command.version() + " " + command.reason();
         return draft.commitEpoch(
-                Outcome.APPLIED, command.timeMillis(), "version", List.of(), command.operator(), command.reason());
+                Outcome.APPLIED, command.timeMillis(), "version", List.of(), command.operator(), reason.strip());
+    }
+
+    /** Returns a message that names the processes that do not support {@code version}, or null if all do. */
+    public static @Nullable String findError(Map<String, ProcessVersion> versionsByName, int version) {
+        Map<String, List<String>> namesByRelease = new TreeMap<>();
+        versionsByName.forEach((name, processVersion) -> {
+            if (!processVersion.supportsVersion(version)) {
+                namesByRelease
+                        .computeIfAbsent(processVersion.toString(), _ -> new ArrayList<>())
+                        .add(name);
+            }
+        });
+        return namesByRelease.isEmpty()
+                ? null
+                : namesByRelease.entrySet().stream()
+                        .map(entry -> entry.getKey() + " runs on " + String.join(", ", entry.getValue()))
+                        .collect(Collectors.joining("; ", "cannot commit version " + version + ": ", ""));
+    }
+
+    private static Map<String, ProcessVersion> collectNodeVersions(LedgerState state) {
+        Map<String, ProcessVersion> versionsByName = new TreeMap<>();
+        for (NodeInfo node : state.map().nodes()) {
+            if (node.state() != NodeState.RETIRED) {
+                versionsByName.put(
+                        node.name(),
+                        Objects.requireNonNullElse(
+                                state.getNodeRecord(node.id()).version(), ProcessVersion.FIRST));
+            }
+        }
+        return versionsByName;
     }
 }

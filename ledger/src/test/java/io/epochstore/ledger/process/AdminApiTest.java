@@ -4,6 +4,7 @@ import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.admin.AdminApi;
 import io.epochstore.ledger.admin.AdminContext;
 import java.io.IOException;
@@ -57,6 +58,13 @@ class AdminApiTest {
                             .map(entry -> entry.get("epoch").asLong()))
                     .containsExactlyElementsOf(
                             LongStream.rangeClosed(2, epoch).boxed().toList());
+
+            int version = ProcessVersion.CURRENT.maxVersion();
+            ledger.sendChange(follower, "POST", "/v1/cluster/version", "{'version': %d}".formatted(version))
+                    .requireStatus(200);
+            ledger.sendChange(follower, "POST", "/v1/cluster/version", "{'version': 99}")
+                    .requireStatus(409);
+            ledger.sendChange(follower, "POST", "/v1/cluster/version", "{}").requireStatus(400);
 
             ledger.startMembers(4);
             ledger.sendChange(follower, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(4)))

@@ -3,6 +3,7 @@ package io.epochstore.ledger.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.launcher.admin.AdminClient;
@@ -71,7 +72,7 @@ class LedgerSecurityTest {
                     connector.apply(ClientCredentials.load(secrets.getCaFile(), secrets.readToken(Role.ADMIN)));
             assertThat(tokenHolder.askNodes(
                             List.of(member.getRaftEndpoint()),
-                            new Request.MemberCall(new byte[0]),
+                            new Request.MemberCall(NestedValue.EMPTY),
                             Duration.ofSeconds(30)))
                     .singleElement()
                     .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);

@@ -187,9 +187,9 @@ class MemberRestartTest {
             identity[20] ^= 1;
             Files.write(identityFile, identity);
             assertThatThrownBy(() -> ledger.startMembers(2)).hasMessageContaining("checksum");
-            identity[7] = 2;
+            identity[7] = 99;
             Files.write(identityFile, identity);
-            assertThatThrownBy(() -> ledger.startMembers(2)).hasMessageContaining("formatVersion=2");
+            assertThatThrownBy(() -> ledger.startMembers(2)).hasMessageContaining("formatVersion=99");
             Files.delete(identityFile);
             assertThatThrownBy(() -> ledger.startMembers(2)).hasMessageContaining("is not empty");
         }

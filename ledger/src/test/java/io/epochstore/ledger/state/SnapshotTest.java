@@ -31,12 +31,12 @@ class SnapshotTest {
 
     @Test
     void refusesAnotherFormatVersion() {
-        byte[] bytes = LedgerFormat.encodeCommand(new Command.Barrier());
-        bytes[0] = 2;
+        byte[] bytes = LedgerFormat.encodeCommand(new Command.Barrier(), 0);
+        bytes[0] = 99;
 
         assertThatThrownBy(() -> LedgerFormat.decodeCommand(bytes))
                 .isInstanceOf(DecodeException.class)
-                .hasMessageContaining("version=2");
+                .hasMessageContaining("version=99");
     }
 
     @Test

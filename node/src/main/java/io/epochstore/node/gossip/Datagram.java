@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The wire format of gossip: one version byte, and then this record.
+ * The wire format of gossip: the committed cluster version, which every node supports, and then this record.
  *
  * @param generation the sender's count of refutations (SWIM's incarnation number)
  */
@@ -45,8 +45,8 @@ record Datagram(UUID clusterId, int senderId, long generation, Body body, List<R
      */
     record Rumor(int nodeId, long generation, List<Integer> witnessIds) {}
 
-    byte[] encode() {
-        return CODEC.encode(this, 0);
+    byte[] encode(int clusterVersion) {
+        return CODEC.encode(this, clusterVersion);
     }
 
     /** Decodes {@code payload}, or throws {@link DecodeException}. */

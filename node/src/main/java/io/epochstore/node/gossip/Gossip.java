@@ -6,6 +6,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.Suspicion;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Gossip implements Suspicion {
     private final RumorQueue news = new RumorQueue();
     private BooleanSupplier isDiskHealthy = () -> true;
     private List<NodeInfo> members = List.of();
+    private int clusterVersion;
     private int ownId = NO_NODE_ID;
     private long ownGeneration;
     private int periodsUntilProbe;
@@ -64,6 +66,7 @@ public final class Gossip implements Suspicion {
 
     /** Takes the members from {@code map}. The node is silent until a map lists it. */
     public void adoptMap(ClusterMap map) {
+        clusterVersion = Math.min(map.clusterVersion(), ProcessVersion.CURRENT.maxVersion());
         if (map.nodes().equals(members)) {
             return;
         }
@@ -177,7 +180,8 @@ public final class Gossip implements Suspicion {
             rumors.add(subject.toRumor());
         }
         transport.sendDatagram(
-                recipient.info.endpoint(), new Datagram(clusterId, ownId, ownGeneration, body, rumors).encode());
+                recipient.info.endpoint(),
+                new Datagram(clusterId, ownId, ownGeneration, body, rumors).encode(clusterVersion));
     }
 
     private final class ProberLink implements Prober.Link {

@@ -129,7 +129,7 @@ class GossipTest {
     void survivesMalformedDatagrams() {
         GossipCluster cluster = new GossipCluster(5);
         SimulatedTransport sender = cluster.network.attach(new Endpoint("x", "x", 1), cluster.scheduler.createLoop());
-        byte[] valid = new Datagram(GossipCluster.CLUSTER_ID, 1, 0, new Datagram.Ping(1, 0), List.of()).encode();
+        byte[] valid = new Datagram(GossipCluster.CLUSTER_ID, 1, 0, new Datagram.Ping(1, 0), List.of()).encode(0);
         RandomGenerator random = cluster.scheduler.splitRandom();
         for (int count = 0; count < 10_000; count++) {
             byte[] payload = Arrays.copyOf(valid, random.nextInt(valid.length + 4));
@@ -146,7 +146,7 @@ class GossipTest {
     void largestDatagramFitsThePayloadLimit() {
         Datagram.Rumor rumor = new Datagram.Rumor(-1, -1, Collections.nCopies(Peer.MAX_WITNESS_COUNT, -1));
         List<Datagram.Rumor> rumors = Collections.nCopies(Datagram.MAX_RUMOR_COUNT, rumor);
-        assertThat(new Datagram(GossipCluster.CLUSTER_ID, -1, -1, new Datagram.RelayPing(-1, -1), rumors).encode())
+        assertThat(new Datagram(GossipCluster.CLUSTER_ID, -1, -1, new Datagram.RelayPing(-1, -1), rumors).encode(0))
                 .hasSizeLessThanOrEqualTo(DatagramTransport.MAX_PAYLOAD_BYTES);
     }
 }

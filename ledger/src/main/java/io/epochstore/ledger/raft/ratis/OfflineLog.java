@@ -76,10 +76,7 @@ public final class OfflineLog implements Closeable {
     }
 
     public void copyHistoryTo(MemberDirectory target) throws IOException {
-        HistoryArchive copy = new HistoryArchive(target.getHistoryDirectory());
-        for (long number : archive.listChunkNumbers()) {
-            copy.writeChunk(number, archive.readChunk(number));
-        }
+        archive.copyChunks(target.getHistoryDirectory());
     }
 
     @Override

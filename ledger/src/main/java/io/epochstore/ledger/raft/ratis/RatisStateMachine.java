@@ -164,7 +164,7 @@ public final class RatisStateMachine extends BaseStateMachine {
                 verifier.verifyChecksum(entry, content.checksum());
             }
             Transition result = StateMachine.applyCommand(applied.state(), content.command());
-            archive.archiveWindow(result.state().recentHistory());
+            archive.archiveState(result.state());
             return result;
         });
         publishState(new AppliedState(entry, transition.state()), transition);
@@ -198,7 +198,7 @@ public final class RatisStateMachine extends BaseStateMachine {
         SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
         if (snapshot != null) {
             LedgerState state = StateFile.readState(snapshot.getFile().getPath());
-            archive.archiveWindow(state.recentHistory());
+            archive.archiveState(state);
             publishState(new AppliedState(RatisTypes.toEntryId(snapshot.getTermIndex()), state), null);
         }
     }

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -35,7 +36,7 @@ public final class MemberCallHandler implements RequestHandler {
 
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
-        if (!(request instanceof Request.MemberCall(byte[] payload))) {
+        if (!(request instanceof Request.MemberCall(NestedValue payload))) {
             responder.accept(new Response.Failure(
                     ErrorCode.INVALID_REQUEST, "this is a ledger member's Raft port; storage nodes use its RPC port"));
         } else if (callCount >= MAX_CALL_COUNT) {
@@ -52,7 +53,7 @@ public final class MemberCallHandler implements RequestHandler {
         }
     }
 
-    private MemberReply serveCall(byte[] payload) {
+    private MemberReply serveCall(NestedValue payload) {
         try {
             return service.handleCall(MemberRequest.CODEC.decode(payload));
         } catch (IOException | MembershipException | DecodeException e) {

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.rpc;
 
+import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -69,7 +70,7 @@ public final class MemberClient {
             MemberAddress target, Lane lane, MemberRequest request, Class<R> replyType, Duration timeout) {
         Request call = new Request.MemberCall(MemberRequest.CODEC.encode(request));
         return sendRequest(target.getRaftEndpoint(), lane, call, timeout).thenApply(response -> {
-            Object reply = response instanceof Response.MemberResult(byte[] payload)
+            Object reply = response instanceof Response.MemberResult(NestedValue payload)
                     ? MemberReply.CODEC.decode(payload)
                     : response;
             if (replyType.isInstance(reply)) {

@@ -1,7 +1,6 @@
 package io.epochstore.ledger.raft.rpc;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
@@ -17,7 +16,7 @@ public sealed interface MemberReply
                 MemberReply.Failure,
                 MemberReply.Payload,
                 MemberReply.Barrier {
-    Codec<MemberReply> CODEC = Codecs.derive(MemberReply.class);
+    NestedCodec<MemberReply> CODEC = new NestedCodec<>(MemberReply.class);
 
     @Tag(1)
     record Failure(String message) implements MemberReply {}

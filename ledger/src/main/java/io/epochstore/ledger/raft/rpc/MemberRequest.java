@@ -1,12 +1,11 @@
 package io.epochstore.ledger.raft.rpc;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Tag;
 
 /** The payload of a {@link Request.MemberCall}. Any request may be answered by {@link MemberReply.Failure}. */
 public sealed interface MemberRequest {
-    Codec<MemberRequest> CODEC = Codecs.derive(MemberRequest.class);
+    NestedCodec<MemberRequest> CODEC = new NestedCodec<>(MemberRequest.class);
 
     /** A Ratis protocol buffer for the voter {@code raftId}. Answered by {@link MemberReply.RatisResult}. */
     @Tag(1)

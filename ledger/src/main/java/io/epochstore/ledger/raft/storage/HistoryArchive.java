@@ -1,15 +1,16 @@
 package io.epochstore.ledger.raft.storage;
 
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.ledger.raft.rpc.HistoryChunk;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.state.HistoryEntry;
+import io.epochstore.ledger.state.LedgerState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +30,13 @@ public final class HistoryArchive {
     static final int CHUNK_EPOCHS = 1024;
 
     private static final RecordFile<HistoryChunk> FORMAT =
-            new RecordFile<>("ledger history file", 0x45534c48, 1, Codecs.derive(HistoryChunk.class));
+            new RecordFile<>("ledger history file", 0x45534c48, HistoryChunk.class);
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,15})\\.history");
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final Path directory;
     private final NavigableSet<Long> chunkNumbers = new ConcurrentSkipListSet<>();
+    private volatile int clusterVersion;
 
     public HistoryArchive(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -43,6 +45,24 @@ public final class HistoryArchive {
                     .filter(Matcher::matches)
                     .forEach(name -> chunkNumbers.add(Long.parseLong(name.group(1))));
         }
+    }
+
+    /** Writes the complete chunks of {@code state}, and from now on writes every chunk in its committed version. */
+    public void archiveState(LedgerState state) throws IOException {
+        clusterVersion = state.map().clusterVersion();
+        archiveWindow(state.recentHistory());
+    }
+
+    /** Copies every chunk unchanged, and so in its own version. */
+    public void copyChunks(Path targetDirectory) throws IOException {
+        Files.createDirectories(targetDirectory);
+        for (long number : chunkNumbers) {
+            Files.copy(
+                    getFile(number),
+                    targetDirectory.resolve(getFile(number).getFileName()),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        RecordFile.syncTree(targetDirectory);
     }
 
     /** Writes the chunks that lie wholly in {@code window} and are not yet on disk. */
@@ -109,7 +129,7 @@ public final class HistoryArchive {
     }
 
     public synchronized void writeChunk(long number, HistoryChunk chunk) throws IOException {
-        FORMAT.writeRecord(getFile(number), chunk);
+        FORMAT.writeRecord(getFile(number), chunk, clusterVersion);
         chunkNumbers.add(number);
     }
 

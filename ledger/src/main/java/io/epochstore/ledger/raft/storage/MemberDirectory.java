@@ -1,6 +1,5 @@
 package io.epochstore.ledger.raft.storage;
 
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemberDirectory implements Closeable {
     /** Its version covers the layout of the whole directory. */
     private static final RecordFile<MemberIdentity> IDENTITY_FORMAT =
-            new RecordFile<>("ledger identity file", 0x45534c49, 1, Codecs.derive(MemberIdentity.class));
+            new RecordFile<>("ledger identity file", 0x45534c49, MemberIdentity.class);
 
     private static final String LOCK_FILE = "lock";
     private static final Set<String> IGNORED_FILES = Set.of(LOCK_FILE, RecordFile.TEMPORARY_FILE, "lost+found");
@@ -65,7 +64,8 @@ public final class MemberDirectory implements Closeable {
     }
 
     public void writeIdentity(MemberIdentity identity) throws IOException {
-        IDENTITY_FORMAT.writeRecord(getIdentityFile(), identity);
+        // A new member does not know the committed version yet.
+        IDENTITY_FORMAT.writeRecord(getIdentityFile(), identity, 0);
     }
 
     /** Returns the stored identity if it matches. An empty directory gets that of a joining member. */

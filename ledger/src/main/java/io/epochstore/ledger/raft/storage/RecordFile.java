@@ -1,7 +1,8 @@
 package io.epochstore.ledger.raft.storage;
 
-import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.VersionedCodec;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,10 +20,12 @@ import java.util.zip.CRC32C;
  *
  * @param description names the kind of file in error messages
  */
-public record RecordFile<T>(String description, int magicNumber, int formatVersion, Codec<T> codec) {
+public record RecordFile<T>(String description, int magicNumber, Class<T> type) {
     static final String TEMPORARY_FILE = "incomplete.tmp";
 
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    /** The magic number, and three zeros before the version byte. */
+    private static final int HEADER_BYTES = Integer.BYTES + 3;
+
     private static final int CHECKSUM_BYTES = Integer.BYTES;
 
     /** Makes a file, or the entries of a directory, durable. */
@@ -40,17 +43,17 @@ public record RecordFile<T>(String description, int magicNumber, int formatVersi
         }
     }
 
-    public byte[] encodeRecord(T value) {
-        byte[] payload = codec.encode(value);
+    public byte[] encodeRecord(T value, int clusterVersion) {
+        byte[] payload = createCodec().encode(value, clusterVersion);
         ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + payload.length + CHECKSUM_BYTES);
-        buffer.putInt(magicNumber).putInt(formatVersion).put(payload);
+        buffer.putInt(magicNumber).position(HEADER_BYTES).put(payload);
         return buffer.putInt(computeChecksum(buffer.array())).array();
     }
 
     /** Replaces {@code file} atomically and durably. */
-    public void writeRecord(Path file, T value) throws IOException {
+    public void writeRecord(Path file, T value, int clusterVersion) throws IOException {
         Path temporaryFile = file.resolveSibling(TEMPORARY_FILE);
-        Files.write(temporaryFile, encodeRecord(value));
+        Files.write(temporaryFile, encodeRecord(value, clusterVersion));
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(Objects.requireNonNull(file.toAbsolutePath().getParent()));
@@ -62,20 +65,24 @@ public record RecordFile<T>(String description, int magicNumber, int formatVersi
         if (bytes.length < HEADER_BYTES + CHECKSUM_BYTES || buffer.getInt() != magicNumber) {
             throw new IOException("%s is not a %s".formatted(file, description));
         }
-        int actualVersion = buffer.getInt();
-        if (actualVersion != formatVersion) {
-            throw new IOException("%s %s has formatVersion=%d, and this program reads formatVersion=%d"
-                    .formatted(description, file, actualVersion, formatVersion));
+        int version = buffer.getInt();
+        if (version > ProcessVersion.CURRENT.maxVersion()) {
+            throw new IOException("%s %s has formatVersion=%d, but this process runs %s"
+                    .formatted(description, file, version, ProcessVersion.CURRENT));
         }
         int payloadEnd = bytes.length - CHECKSUM_BYTES;
         if (buffer.getInt(payloadEnd) != computeChecksum(bytes)) {
             throw new IOException("%s %s is damaged: checksum mismatch".formatted(description, file));
         }
         try {
-            return codec.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, payloadEnd));
+            return createCodec().decode(Arrays.copyOfRange(bytes, HEADER_BYTES, payloadEnd));
         } catch (DecodeException e) {
             throw new IOException("%s %s is damaged: %s".formatted(description, file, e.getMessage()), e);
         }
+    }
+
+    private VersionedCodec<T> createCodec() {
+        return new VersionedCodec<>(description, type);
     }
 
     private static int computeChecksum(byte[] fileBytes) {

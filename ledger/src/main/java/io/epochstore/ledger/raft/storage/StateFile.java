@@ -1,6 +1,5 @@
 package io.epochstore.ledger.raft.storage;
 
-import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
@@ -12,12 +11,13 @@ public final class StateFile {
     record Content(byte[] encodedState) {}
 
     private static final RecordFile<Content> FORMAT =
-            new RecordFile<>("ledger snapshot or backup", 0x45534c53, 1, Codecs.derive(Content.class));
+            new RecordFile<>("ledger snapshot or backup", 0x45534c53, Content.class);
 
     private StateFile() {}
 
     public static byte[] encodeState(LedgerState state) {
-        return FORMAT.encodeRecord(new Content(LedgerFormat.encodeSnapshot(state)));
+        return FORMAT.encodeRecord(
+                new Content(LedgerFormat.encodeSnapshot(state)), state.map().clusterVersion());
     }
 
     public static LedgerState readState(Path file) throws IOException {
@@ -29,6 +29,9 @@ public final class StateFile {
     }
 
     public static void writeState(Path file, LedgerState state) throws IOException {
-        FORMAT.writeRecord(file, new Content(LedgerFormat.encodeSnapshot(state)));
+        FORMAT.writeRecord(
+                file,
+                new Content(LedgerFormat.encodeSnapshot(state)),
+                state.map().clusterVersion());
     }
 }
