@@ -20,8 +20,10 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.Planner;
+import io.epochstore.ledger.planner.Reachability;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
@@ -242,7 +244,17 @@ public final class LedgerFixture {
                     List.of(),
                     List.of());
             Traffic traffic = new Traffic(readsPerSecond, 0, 0, 0, 0, 0, 0);
-            nodes.put(node.id(), new NodeObservation(heartbeat, 0, isAlive, !isAlive, traffic));
+            nodes.put(
+                    node.id(),
+                    new NodeObservation(
+                            heartbeat,
+                            heartbeat.epoch(),
+                            0,
+                            isAlive,
+                            !isAlive,
+                            traffic,
+                            NodeContents.UNKNOWN,
+                            Reachability.UNTESTED));
         }
         long[] sizes = new long[getMap().getPartitionCount()];
         Arrays.fill(sizes, partitionBytes);

@@ -36,31 +36,60 @@ final class NodeTable {
 
     static String formatNodes(JsonNode nodes) {
         Table table = new Table(
-                "NAME", "RACK", "HOST", "STATE", "HEALTH", "EPOCH", "PARTITIONS", "BLOBS", "USED", "FREE", "NOTES");
+                "NAME",
+                "RACK",
+                "HOST",
+                "STATE",
+                "HEALTH",
+                "VERSION",
+                "EPOCH",
+                "PARTITIONS",
+                "BLOBS",
+                "USED",
+                "FREE",
+                "NOTES");
         for (JsonNode node : nodes.valueStream().sorted(NAME_ORDER).toList()) {
-            List<String> notes = new ArrayList<>();
-            if (node.path("safe_to_stop").asBoolean(false)) {
-                notes.add("safe to stop");
-            }
-            if (node.path("suspected").asBoolean(false)) {
-                notes.add("suspected by " + Formats.formatNames(node.path("suspected_by")));
-            }
-            if (!node.path("disk_healthy").asBoolean(true)) {
-                notes.add("disk unhealthy");
-            }
             table.addRow(
                     node.path("name"),
                     node.path("rack"),
                     node.path("host"),
                     node.path("state"),
                     node.path("health"),
+                    node.path("version"),
                     node.path("last_heartbeat_epoch"),
                     node.path("partition_count"),
                     Formats.formatCount(node.path("blob_count").asLong(0)),
                     Formats.formatBytes(node.path("used_bytes").asLong(0)),
                     Formats.formatBytes(node.path("free_bytes").asLong(0)),
-                    String.join("; ", notes));
+                    String.join("; ", listNotes(node)));
         }
         return table.formatRows();
+    }
+
+    private static List<String> listNotes(JsonNode node) {
+        List<String> notes = new ArrayList<>();
+        if (node.path("safe_to_stop").asBoolean(false)) {
+            notes.add("safe to stop");
+        }
+        if (node.path("suspected").asBoolean(false)) {
+            notes.add("suspected by " + Formats.formatNames(node.path("suspected_by")));
+        }
+        if (!node.path("disk_healthy").asBoolean(true)) {
+            notes.add("disk unhealthy");
+        }
+        if (!node.path("reachable").asBoolean(true)) {
+            notes.add("unreachable");
+        }
+        if (node.path("full").asBoolean(false)) {
+            notes.add("full");
+        }
+        if (node.path("lagging_partition_count").asLong(0) > 0) {
+            notes.add("lags in %d partitions"
+                    .formatted(node.path("lagging_partition_count").asLong()));
+        }
+        if (node.path("damaged_blob_count").asLong(0) > 0) {
+            notes.add(node.path("damaged_blob_count").asLong() + " damaged copies");
+        }
+        return notes;
     }
 }

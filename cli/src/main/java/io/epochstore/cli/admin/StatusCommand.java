@@ -48,6 +48,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (cluster.path("epoch").isNull()) {
             return text.toString(); // The member has not caught up, so its counts are not the cluster's.
         }
+        appendField(text, "version", formatText(cluster.path("cluster_version")));
         appendField(
                 text,
                 "nodes",
@@ -69,7 +70,8 @@ public final class StatusCommand implements Callable<Integer> {
                                 formatCount(cluster.path("partition_count").asLong(0)),
                                 formatCount(cluster.path("unsettled_partitions").asLong(0))));
         for (JsonNode level : cluster.path("redundancy")) {
-            if (level.path("partition_count").asLong(0) > 0) {
+            if (level.path("partition_count").asLong(0) > 0
+                    || level.path("blob_count").asLong(0) > 0) {
                 appendField(
                         text,
                         "",

@@ -2,6 +2,7 @@ package io.epochstore.launcher.admin;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.Polling;
 import java.net.URI;
@@ -71,6 +72,15 @@ public final class AdminClient implements AutoCloseable {
     public List<NodeStatus> listFreshNodes() {
         JsonNode document = getDocument("/v1/nodes");
         return document.path("stale").asBoolean(false) ? List.of() : parseNodes(document);
+    }
+
+    /** Returns the storage nodes' RPC addresses from the first member that knows any, with or without a majority. */
+    public List<Endpoint> listSeeds() {
+        return getDocument("/v1/seeds")
+                .path("seeds")
+                .valueStream()
+                .map(seed -> Endpoint.parse(seed.asString()))
+                .toList();
     }
 
     public Optional<NodeStatus> findNode(String name) {

@@ -71,6 +71,11 @@ public final class AdminApi implements AutoCloseable {
         addChange(HttpMethod.DELETE, "/v1/ledger/members/{name}", ChangeParser::parseMemberRemoval);
 
         addBlockingRoute(HttpMethod.GET, "/v1/ledger/backup", readPolicy, this::sendBackup);
+        addBlockingRoute(
+                HttpMethod.GET,
+                "/v1/seeds",
+                readPolicy,
+                exchange -> exchange.sendJson(HttpResponseStatus.OK, queries.listSeeds()));
         addBlockingRoute(HttpMethod.GET, "/metrics", readPolicy, new LedgerMetrics(context)::sendMetrics);
         router.addRoute(HttpMethod.GET, "/healthz", AccessPolicy.PUBLIC, AdminApi::sendOk);
         router.addRoute(HttpMethod.GET, "/readyz", AccessPolicy.PUBLIC, this::sendReadiness);

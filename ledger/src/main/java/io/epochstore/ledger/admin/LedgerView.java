@@ -1,5 +1,6 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
@@ -8,6 +9,7 @@ import io.epochstore.ledger.view.HealthCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,8 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
     /**
      * One voter.
      *
-     * @param role {@code leader}, {@code follower}, {@code starting} or {@code unreachable}
+     * @param role {@code leader}, {@code follower}, {@code stalled}, {@code starting} or {@code unreachable}
+     * @param version its release; null, as are the fields after it, if it is unreachable
      */
     record Member(
             String name,
@@ -29,9 +32,13 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
             String adminUrl,
             String raftId,
             String role,
+            @Nullable String version,
+            @Nullable Integer minVersion,
+            @Nullable Integer maxVersion,
             @Nullable Long appliedIndex) {}
 
     private static final String STARTING = "starting";
+    private static final String STALLED = "stalled";
     private static final String UNREACHABLE = "unreachable";
 
     /** Asks every member for its status. */
@@ -46,12 +53,16 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
             Optional<MemberStatus> status = statuses.stream()
                     .filter(candidate -> candidate.voter().address().equals(address))
                     .findFirst();
+            Optional<ProcessVersion> version = status.map(MemberStatus::version);
             members.add(new Member(
                     voter.name(),
                     address.toString(),
                     address.formatAdminUrl(context.usesTls()),
                     voter.raftId(),
-                    status.map(LedgerView::describeRole).orElse(UNREACHABLE),
+                    status.map(answer -> describeRole(answer, statuses)).orElse(UNREACHABLE),
+                    version.map(ProcessVersion::release).orElse(null),
+                    version.map(ProcessVersion::minVersion).orElse(null),
+                    version.map(ProcessVersion::maxVersion).orElse(null),
                     status.map(MemberStatus::appliedIndex).orElse(null)));
         }
         VoterSet voterSet = own.voterSet();
@@ -64,7 +75,19 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
     }
 
     List<HealthCheck> listHealthChecks() {
-        return Stream.concat(checkMemberCount().stream(), checkMemberRoles().stream())
+        return Stream.of(
+                        checkMemberCount(),
+                        checkMemberRoles(
+                                "LEDGER_MEMBER_DOWN",
+                                Set.of(UNREACHABLE, STARTING),
+                                "are unreachable or have not caught up",
+                                "Stop no other member: writes need a majority. Start or replace them; see `epochstore ledger members`."),
+                        checkMemberRoles(
+                                "LEDGER_MEMBER_STALLED",
+                                Set.of(STALLED),
+                                "have stopped applying the log",
+                                "Stop no other member. Check their logs, disks and connections to the leader."))
+                .flatMap(Optional::stream)
                 .toList();
     }
 
@@ -83,28 +106,26 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
                 List.of()));
     }
 
-    /** Returns {@code LEDGER_MEMBER_DOWN} if a member does not count toward the majority. */
-    private Optional<HealthCheck> checkMemberRoles() {
-        List<String> downNames = members.stream()
-                .filter(member ->
-                        member.role().equals(UNREACHABLE) || member.role().equals(STARTING))
+    /** Returns a warning if a member has one of {@code roles}. */
+    private Optional<HealthCheck> checkMemberRoles(String code, Set<String> roles, String condition, String advice) {
+        List<String> names = members.stream()
+                .filter(member -> roles.contains(member.role()))
                 .map(Member::name)
                 .distinct()
                 .toList();
-        if (downNames.isEmpty()) {
+        if (names.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(new HealthCheck(
-                "LEDGER_MEMBER_DOWN",
-                HealthCheck.Severity.WARNING,
-                "%d ledger member(s) are unreachable or have not caught up".formatted(downNames.size()),
-                "Stop no other member: writes need a majority. Start or replace them; see `epochstore ledger members`.",
-                downNames));
+        String message = "%d ledger member(s) %s".formatted(names.size(), condition);
+        return Optional.of(new HealthCheck(code, HealthCheck.Severity.WARNING, message, advice, names));
     }
 
-    private static String describeRole(MemberStatus status) {
+    private static String describeRole(MemberStatus status, List<MemberStatus> allStatuses) {
         if (!status.isCaughtUp()) {
             return STARTING;
+        }
+        if (status.isLagging(allStatuses)) {
+            return STALLED;
         }
         return status.isLeader() ? "leader" : "follower";
     }

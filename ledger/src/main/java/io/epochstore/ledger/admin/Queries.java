@@ -67,7 +67,14 @@ final class Queries {
     }
 
     ObjectNode describeCluster(HttpExchange exchange) throws IOException {
-        List<HealthCheck> memberChecks = LedgerView.collectView(context).listHealthChecks();
+        List<HealthCheck> memberChecks =
+                new ArrayList<>(LedgerView.collectView(context).listHealthChecks());
+        String obstacle = context.member().findObstacle();
+        if (obstacle != null) {
+            String advice = "Start and reconnect all ledger members and storage nodes.";
+            memberChecks.add(
+                    new HealthCheck("LEDGER_NOT_READY", HealthCheck.Severity.CRITICAL, obstacle, advice, List.of()));
+        }
         ClusterView cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         ObjectNode document = AdminJson.toDocument(cluster.withAddedChecks(memberChecks));
         MemberStatus status = context.member().getStatus();
@@ -80,6 +87,18 @@ final class Queries {
 
     ObjectNode listNodes(HttpExchange exchange) throws IOException {
         return AdminJson.toDocument(Map.of("nodes", context.askCoordinator(LedgerAdmin::listNodes)));
+    }
+
+    /** Needs no fresh state, since a client takes the map from the nodes themselves. */
+    ObjectNode listSeeds() throws IOException {
+        boolean isCaughtUp = context.member().getStatus().isCaughtUp();
+        List<String> seeds = context.member().listStorageNodes().stream()
+                .map(endpoint -> endpoint.host() + ":" + endpoint.port())
+                .toList();
+        if (seeds.isEmpty() && !isCaughtUp) {
+            throw AdminErrors.createUnavailable("this member has not caught up, and its log names no storage node");
+        }
+        return AdminJson.toDocument(Map.of("seeds", seeds));
     }
 
     ObjectNode listOperations(HttpExchange exchange) throws IOException {

@@ -1,17 +1,15 @@
 package io.epochstore.ledger.coordinator;
 
-import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.core.message.LedgerRequest;
-import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.runtime.Transport;
+import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
@@ -68,6 +66,8 @@ final class AdmissionProbe {
             transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, new Request.Ping(), TIMEOUT_NANOS, response -> {
                 if (response instanceof Response.Pong pong) {
                     responders.put(node.id(), pong.incarnation());
+                } else if (request.type() == OperationType.DECLARE_LOSS && isRunning(node, response)) {
+                    responders.put(node.id(), node.incarnation());
                 }
                 if (--pendingCount == 0) {
                     finishProbe(createCommand());
@@ -79,6 +79,13 @@ final class AdmissionProbe {
         } else if (request.type().isRemoval()) {
             loop.schedule(EARLY_DECISION_NANOS, this::finishIfAdmitted);
         }
+    }
+
+    /** Whether a node that did not answer the probe with a pong runs all the same, and so may still have its data. */
+    private boolean isRunning(NodeInfo node, Response response) {
+        NodeObservation observed = heartbeats.observeNode(node.id());
+        boolean hasRefused = response instanceof Response.Failure failure && PingHistory.isRefusal(failure);
+        return (hasRefused || observed.isResponsive()) && !observed.hasDiskFault();
     }
 
     /** A removal needs holders and targets anywhere in the cluster. A declared loss needs the named nodes to be silent. */
@@ -136,26 +143,7 @@ final class AdmissionProbe {
     }
 
     private Command createCommand() {
-        NavigableMap<Integer, AdmissionEvidence.Space> spaceByNodeId = new TreeMap<>();
-        Set<Digest> unavailableDigests = new HashSet<>();
-        NavigableMap<Integer, List<Integer>> deficientPartitions = new TreeMap<>();
-        heartbeats.observeNodes().forEach((nodeId, observed) -> {
-            NodeStatistics statistics = observed.getStatistics();
-            spaceByNodeId.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
-            unavailableDigests.addAll(observed.listUnavailableDigests());
-            if (request.type() == OperationType.MAINTENANCE
-                    && responders.containsKey(nodeId)
-                    && observed.lastHeartbeat() instanceof LedgerRequest.Heartbeat heartbeat) {
-                deficientPartitions.put(
-                        nodeId,
-                        Stream.concat(heartbeat.damagedPartitions().stream(), heartbeat.laggingPartitions().stream())
-                                .toList());
-            }
-        });
-        List<Digest> digests =
-                request.digests().stream().filter(unavailableDigests::contains).toList();
-        AdmissionEvidence evidence =
-                new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions);
+        AdmissionEvidence evidence = heartbeats.observeCluster().createEvidence(request, responders);
         return new Command.SubmitOperation(loop.readWallClockMillis(), request, evidence);
     }
 }

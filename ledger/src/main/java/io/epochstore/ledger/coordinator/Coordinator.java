@@ -50,11 +50,12 @@ public final class Coordinator implements RequestHandler, LogListener {
     private final Registrar registrar;
     private final ReportBatcher reports;
     private final FailureDetector failureDetector;
+    private final FullnessDetector fullnessDetector;
+    private final ReachabilityProbe reachabilityProbe;
     private final PlacementDriver placement;
     private final LedgerAdmin admin;
 
     private RepairBudget repairBudget = RepairBudget.divideRates(Settings.DEFAULTS, List.of());
-    private long highestNodeEpoch;
     private long lastTickNanos;
     private int probeSpacingMicros = MIN_PROBE_SPACING_MICROS;
     private boolean wasLeader;
@@ -70,6 +71,8 @@ public final class Coordinator implements RequestHandler, LogListener {
         registrar = new Registrar(loop, transport, ledger, movedBytes);
         reports = new ReportBatcher(loop, ledger, heartbeats);
         failureDetector = new FailureDetector(loop, ledger);
+        fullnessDetector = new FullnessDetector(loop, ledger);
+        reachabilityProbe = new ReachabilityProbe(loop, transport, ledger, heartbeats);
         placement = new PlacementDriver(loop, transport, ledger, heartbeats);
         admin = new AdminService(loop, transport, ledger, heartbeats, this::collectMemberFacts);
     }
@@ -88,23 +91,13 @@ public final class Coordinator implements RequestHandler, LogListener {
         return admin;
     }
 
-    /** Returns the highest epoch that a storage node of this cluster has shown this member. */
-    public long getHighestNodeEpoch() {
-        return highestNodeEpoch;
-    }
-
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
         switch (request) {
             case LedgerRequest.ProbeMajority probe -> responder.accept(createProbeAck(probe));
             case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
             case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
-            case LedgerRequest.Register register -> {
-                if (register.clusterId().equals(config.clusterId())) {
-                    highestNodeEpoch = Math.max(highestNodeEpoch, register.storedEpoch());
-                }
-                registrar.handleRegister(register, responder);
-            }
+            case LedgerRequest.Register register -> registrar.handleRegister(register, responder);
             default ->
                 responder.accept(new Response.Failure(
                         ErrorCode.INVALID_REQUEST,
@@ -137,7 +130,6 @@ public final class Coordinator implements RequestHandler, LogListener {
     }
 
     private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat) {
-        highestNodeEpoch = Math.max(highestNodeEpoch, heartbeat.epoch());
         LogStatus status = ledger.getStatus();
         if (heartbeats.recordHeartbeat(heartbeat) && status.isLeader()) {
             reports.addReports(heartbeat);
@@ -189,7 +181,9 @@ public final class Coordinator implements RequestHandler, LogListener {
         publisher.answerDuePolls();
         probeSpacingMicros = computeProbeSpacingMicros();
         NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();
+        reachabilityProbe.sendDuePings(observations);
         failureDetector.evaluateNodes(observations);
+        fullnessDetector.evaluateNodes(observations);
         placement.checkEvidence(observations);
         repairBudget = RepairBudget.divideRates(ledger.getMap().settings(), observations.values());
     }

@@ -3,13 +3,11 @@ package io.epochstore.ledger.coordinator;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.OperationType;
-import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.Reachability;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.MassFailure;
 import java.util.HashMap;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * monotonic clock, so that an election does not postpone repair; only the leader submits the decisions.
  */
 final class FailureDetector {
-    private static final int CORROBORATING_RACKS = 2;
+    static final int CORROBORATING_RACKS = 2;
 
     /** Gossip needs a few seconds to clear a node that has resumed, whatever {@code down_timeout} is. */
     private static final long MIN_UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -41,6 +39,7 @@ final class FailureDetector {
         SILENT(NodeHealth.DOWN, "no heartbeat for down_timeout, and suspected by peers"),
         BAD_DISK(NodeHealth.DOWN, "the disk has stalled or failed"),
         UNREACHABLE(NodeHealth.DOWN, "sends heartbeats, but most peers cannot reach it"),
+        PORT_BLOCKED(NodeHealth.DOWN, "sends heartbeats, but peers cannot reach its RPC port"),
         RETURNED(NodeHealth.UP, "sends heartbeats again"),
         RETIRING(NodeHealth.FAILED, "went DOWN while being retired"),
         OVERDUE(NodeHealth.FAILED, "DOWN for repair_delay");
@@ -57,11 +56,12 @@ final class FailureDetector {
     private final EventLoop loop;
     private final LocalLedger ledger;
     private final Map<Integer, NodeTimers> timersByNodeId = new HashMap<>();
-    private boolean isSubmitting;
+    private final DecisionSubmitter submitter;
 
     FailureDetector(EventLoop loop, LocalLedger ledger) {
         this.loop = loop;
         this.ledger = ledger;
+        submitter = new DecisionSubmitter(loop, ledger);
     }
 
     void evaluateNodes(NavigableMap<Integer, NodeObservation> observations) {
@@ -87,10 +87,10 @@ final class FailureDetector {
         Map.Entry<Verdict, NavigableMap<Integer, Long>> first = incarnationsByVerdict.firstEntry();
         long timeMillis = loop.readWallClockMillis();
         if (first != null) {
-            submitDecision(new Command.ChangeHealth(
+            submitter.submitDecision(new Command.ChangeHealth(
                     timeMillis, first.getKey().health, first.getValue(), first.getKey().reason));
         } else if (!expiredRequests.isEmpty()) {
-            submitDecision(new Command.ExpireMaintenance(timeMillis, expiredRequests));
+            submitter.submitDecision(new Command.ExpireMaintenance(timeMillis, expiredRequests));
         }
     }
 
@@ -100,6 +100,7 @@ final class FailureDetector {
         Settings settings = ledger.getMap().settings();
         long downTimeoutNanos = settings.getValue(Setting.DOWN_TIMEOUT);
         boolean isSuspectedByMost = peers.isSuspectedByMost(node.id());
+        boolean isPortBlocked = observed.reachability().state() == Reachability.State.UNREACHABLE;
         boolean isDown = node.health() == NodeHealth.DOWN;
         timers.countFlaps(node, nowNanos);
 
@@ -108,7 +109,7 @@ final class FailureDetector {
                 Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS),
                 nowNanos);
         boolean isStable = timers.healthy.hasHeldFor(
-                observed.isResponsive() && !isSuspectedByMost, timers.getHoldNanos(), nowNanos);
+                observed.isResponsive() && !isSuspectedByMost && !isPortBlocked, timers.getHoldNanos(), nowNanos);
         // The delay starts again after a mass failure, whose nodes do not all return in the same second.
         boolean isOverdue = timers.down.hasHeldFor(
                 isDown && MassFailure.isInService(node) && !isMassFailure,
@@ -119,25 +120,23 @@ final class FailureDetector {
             if (isStable) {
                 return Verdict.RETURNED;
             }
-            if (isDown && node.state() == NodeState.DRAINING && isBeingRetired(node)) {
+            if (isDown && node.isRetiring()) {
                 return Verdict.RETIRING;
             }
             return isOverdue ? Verdict.OVERDUE : null;
         }
         if (!observed.isSilent()) {
+            if (isPortBlocked && observed.isResponsive()) {
+                return Verdict.PORT_BLOCKED;
+            }
             return isUnreachable ? Verdict.UNREACHABLE : null;
         }
-        LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
-        if (heartbeat != null && !heartbeat.isDiskHealthy() && heartbeat.incarnation() == node.incarnation()) {
+        if (observed.hasDiskFault()) {
             return Verdict.BAD_DISK;
         }
         return observed.heartbeatAgeNanos() >= downTimeoutNanos && peers.isCorroborated(node.id())
                 ? Verdict.SILENT
                 : null;
-    }
-
-    private boolean isBeingRetired(NodeInfo node) {
-        return ledger.getState().isClaimed(node.id(), operation -> operation.getType() == OperationType.RETIRE);
     }
 
     private boolean hasMaintenanceExpired(NodeInfo node, NodeTimers timers) {
@@ -147,14 +146,6 @@ final class FailureDetector {
         return timers.maintenance.hasHeldFor(
                         node.state().isMaintenance() && isSameRequest, timeoutNanos, loop.readNanos())
                 && !ledger.getState().getNodeRecord(node.id()).isMaintenanceExpired();
-    }
-
-    private void submitDecision(Command command) {
-        if (!isSubmitting && ledger.isLeader()) {
-            isSubmitting = true;
-            ledger.submitCommand(
-                    command, _ -> loop.schedule(ledger.getEpochSpacingNanos(), () -> isSubmitting = false));
-        }
     }
 
     /** The present suspicions of the responsive nodes. */

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
@@ -8,6 +9,7 @@ import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.UsageReport;
 import io.epochstore.ledger.state.LedgerState;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,9 +20,9 @@ import java.util.TreeMap;
 final class HeartbeatTable {
     private final EventLoop loop;
     private final NavigableMap<Integer, NodeTracker> trackers = new TreeMap<>();
-    private List<NodeInfo> trackedNodes = List.of();
+    private ClusterMap trackedMap = LedgerState.EMPTY.map();
 
-    // The highest reported values, which are right because a partition only grows.
+    // The highest reported values. They outlast the nodes that reported them until the partition settles.
     private long[] partitionBytes = new long[LedgerState.EMPTY.map().getPartitionCount()];
     private long[] partitionBlobCounts = new long[partitionBytes.length];
 
@@ -42,10 +44,11 @@ final class HeartbeatTable {
             partitionBytes = new long[map.getPartitionCount()];
             partitionBlobCounts = new long[map.getPartitionCount()];
         }
-        if (map.nodes() == trackedNodes) {
+        boolean hasSameNodes = map.nodes() == trackedMap.nodes();
+        trackedMap = map;
+        if (hasSameNodes) {
             return;
         }
-        trackedNodes = map.nodes();
         trackers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
         for (NodeInfo node : map.nodes()) {
             if (node.state() == NodeState.RETIRED) {
@@ -64,13 +67,41 @@ final class HeartbeatTable {
             return false;
         }
         for (PartitionUsage usage : Objects.requireNonNullElse(heartbeat.partitionUsage(), List.<PartitionUsage>of())) {
-            int partition = usage.partition();
-            if (partition >= 0 && partition < partitionBytes.length) {
-                partitionBytes[partition] = Math.max(partitionBytes[partition], usage.byteCount());
-                partitionBlobCounts[partition] = Math.max(partitionBlobCounts[partition], usage.blobCount());
+            if (usage.partition() >= 0
+                    && usage.partition() < trackedMap.assignments().size()) {
+                recordUsage(usage);
             }
         }
         return true;
+    }
+
+    private void recordUsage(PartitionUsage usage) {
+        int partition = usage.partition();
+        Assignment assignment = trackedMap.getAssignment(partition);
+        // A partition shrinks when it settles without blobs that were never saved, or whose loss is declared.
+        if (usage.blobCount() < partitionBlobCounts[partition] && assignment.isSettled()) {
+            partitionBytes[partition] = 0;
+            partitionBlobCounts[partition] = 0;
+            for (int memberId : assignment.current().listNodeIds()) {
+                UsageReport report = getTracker(memberId).getLatestUsage();
+                raiseSize(partition, report.getBlobCount(partition), report.getByteCount(partition));
+            }
+        }
+        raiseSize(partition, usage.blobCount(), usage.byteCount());
+    }
+
+    private void raiseSize(int partition, long blobCount, long byteCount) {
+        partitionBytes[partition] = Math.max(partitionBytes[partition], byteCount);
+        partitionBlobCounts[partition] = Math.max(partitionBlobCounts[partition], blobCount);
+    }
+
+    PingHistory getPingHistory(int nodeId) {
+        return getTracker(nodeId).getPingHistory();
+    }
+
+    /** Returns a detached, empty tracker for a node that is retired. */
+    private NodeTracker getTracker(int nodeId) {
+        return Objects.requireNonNullElseGet(trackers.get(nodeId), NodeTracker::new);
     }
 
     int getNodeCount() {
@@ -83,6 +114,11 @@ final class HeartbeatTable {
         NavigableMap<Integer, NodeObservation> nodes = new TreeMap<>();
         trackers.forEach((nodeId, tracker) -> nodes.put(nodeId, tracker.createObservation(nowNanos, canJudge)));
         return nodes;
+    }
+
+    NodeObservation observeNode(int nodeId) {
+        long nowNanos = loop.readNanos();
+        return getTracker(nodeId).createObservation(nowNanos, nowNanos - graceEndNanos >= 0);
     }
 
     ClusterObservation observeCluster() {

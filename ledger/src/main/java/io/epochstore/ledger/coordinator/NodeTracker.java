@@ -1,14 +1,20 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.UsageReport;
 import io.epochstore.ledger.view.Traffic;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One node's heartbeats, on this member's monotonic clock. */
+/** One node's heartbeats and pings, on this member's monotonic clock. */
 final class NodeTracker {
     /** Four missed heartbeats. */
     static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -16,7 +22,13 @@ final class NodeTracker {
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final double NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
+    private final PingHistory pings = new PingHistory();
+    private UsageHistory usage = new UsageHistory();
+    private Set<Integer> damagedPartitions = Set.of();
+    private Set<Integer> laggingPartitions = Set.of();
+
     private long incarnation;
+    private long adoptedEpoch;
     private LedgerRequest.@Nullable Heartbeat lastHeartbeat;
     private long lastHeardNanos;
     private long lastHealthyNanos;
@@ -25,14 +37,16 @@ final class NodeTracker {
     private long windowStartNanos;
     private Traffic traffic = Traffic.NONE;
 
-    /** A registration is a sign of life, so silence counts from when this member learns of it. */
+    /** A registration is a sign of life, so silence counts from when this member learns of it, plus P1's wait. */
     void adoptIncarnation(long newIncarnation, long nowNanos) {
         if (newIncarnation > incarnation) {
             incarnation = newIncarnation;
             lastHeardNanos = nowNanos;
-            lastHealthyNanos = nowNanos;
+            lastHealthyNanos = nowNanos + EpochLease.EXPIRY_WAIT_NANOS;
             hasHealthyHeartbeat = false;
             windowStart = null;
+            adoptedEpoch = 0;
+            usage = new UsageHistory();
         }
     }
 
@@ -44,12 +58,38 @@ final class NodeTracker {
         }
         lastHeartbeat = heartbeat;
         lastHeardNanos = nowNanos;
+        adoptedEpoch = heartbeat.epoch();
         if (heartbeat.isDiskHealthy()) {
+            if (!isResponsive(nowNanos)) {
+                pings.clearFailures();
+            }
             lastHealthyNanos = nowNanos;
             hasHealthyHeartbeat = true;
         }
+        updateContents(heartbeat, nowNanos);
         updateTraffic(heartbeat.statistics(), nowNanos);
         return true;
+    }
+
+    PingHistory getPingHistory() {
+        return pings;
+    }
+
+    UsageReport getLatestUsage() {
+        return usage.getLatestReport();
+    }
+
+    private boolean isResponsive(long nowNanos) {
+        return hasHealthyHeartbeat && nowNanos - lastHealthyNanos < SILENCE_NANOS;
+    }
+
+    private void updateContents(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
+        damagedPartitions = Set.copyOf(heartbeat.damagedPartitions());
+        laggingPartitions = Set.copyOf(heartbeat.laggingPartitions());
+        List<PartitionUsage> partitionUsage = heartbeat.partitionUsage();
+        if (partitionUsage != null) {
+            usage.addReport(new UsageReport(heartbeat.epoch(), partitionUsage), nowNanos);
+        }
     }
 
     private void updateTraffic(NodeStatistics end, long nowNanos) {
@@ -79,9 +119,13 @@ final class NodeTracker {
         boolean isRecent = nowNanos - lastHealthyNanos < SILENCE_NANOS;
         return new NodeObservation(
                 lastHeartbeat,
+                adoptedEpoch,
                 nowNanos - lastHeardNanos,
-                isRecent && hasHealthyHeartbeat,
+                isResponsive(nowNanos),
                 !isRecent && canJudge,
-                isRecent ? traffic : Traffic.NONE);
+                isRecent ? traffic : Traffic.NONE,
+                new NodeContents(
+                        usage.getLatestReport(), usage.advanceBaseline(nowNanos), damagedPartitions, laggingPartitions),
+                pings.getReachability());
     }
 }

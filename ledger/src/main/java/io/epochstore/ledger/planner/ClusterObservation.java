@@ -1,9 +1,14 @@
 package io.epochstore.ledger.planner;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.view.Traffic;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -29,13 +34,20 @@ public record ClusterObservation(
         return Arrays.stream(partitionBytes).sum() / partitionBytes.length;
     }
 
-    /** Returns the epoch in each node's last heartbeat. */
+    /** Whether the node serves, and knows of no damaged or missing copy in the partition. */
+    public boolean isSoundHolder(int nodeId, int partition) {
+        NodeObservation node = getNode(nodeId);
+        return node.isServing()
+                && !node.contents().damagedPartitions().contains(partition)
+                && !node.contents().laggingPartitions().contains(partition);
+    }
+
+    /** Returns the evidence for P4: the epoch that each node's present incarnation has reported. */
     public NavigableMap<Integer, Long> collectAdoptedEpochs() {
         NavigableMap<Integer, Long> epochs = new TreeMap<>();
         nodes.forEach((nodeId, node) -> {
-            LedgerRequest.Heartbeat heartbeat = node.lastHeartbeat();
-            if (heartbeat != null) {
-                epochs.put(nodeId, heartbeat.epoch());
+            if (node.adoptedEpoch() > 0) {
+                epochs.put(nodeId, node.adoptedEpoch());
             }
         });
         return epochs;
@@ -45,6 +57,23 @@ public record ClusterObservation(
         NavigableSet<Digest> digests = new TreeSet<>();
         nodes.values().forEach(node -> digests.addAll(node.listUnavailableDigests()));
         return digests;
+    }
+
+    /** Returns the evidence for P8, given the incarnation of each node that has answered a probe. */
+    public AdmissionEvidence createEvidence(OperationRequest request, Map<Integer, Long> responders) {
+        NavigableMap<Integer, AdmissionEvidence.Space> spaceByNodeId = new TreeMap<>();
+        NavigableMap<Integer, List<Integer>> deficientPartitions = new TreeMap<>();
+        nodes.forEach((nodeId, node) -> {
+            NodeStatistics statistics = node.getStatistics();
+            spaceByNodeId.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
+            if (request.type() == OperationType.MAINTENANCE && responders.containsKey(nodeId)) {
+                deficientPartitions.put(nodeId, node.contents().listDeficientPartitions());
+            }
+        });
+        List<Digest> digests = request.digests().stream()
+                .filter(collectUnavailableDigests()::contains)
+                .toList();
+        return new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions);
     }
 
     public Traffic sumTraffic() {

@@ -37,6 +37,8 @@ public final class Layout {
     private final BitSet silentIds = new BitSet();
     private final BitSet possibleHomeIds = new BitSet();
     private final BitSet availableIds = new BitSet();
+    private final BitSet fullIds = new BitSet();
+    private final BitSet spacelessIds = new BitSet();
 
     public Layout(LedgerState state, ClusterObservation observation) {
         this.state = state;
@@ -59,6 +61,8 @@ public final class Layout {
             silentIds.set(node.id(), observed.isSilent());
             possibleHomeIds.set(node.id(), state.canBeHome(node));
             availableIds.set(node.id(), node.canJoinSet() && observed.isResponsive());
+            fullIds.set(node.id(), node.isFull());
+            spacelessIds.set(node.id(), node.isFull() || observed.isFull());
         }
         if (MassFailure.isMassSilence(
                 map, nodeId -> isLive(nodeId) && observation.getNode(nodeId).isOverdue())) {
@@ -100,11 +104,10 @@ public final class Layout {
         return homeCounts[nodeId] - getTargetLoad(nodeId);
     }
 
-    /** A full node has no tolerance above its target, since its partitions save new blobs with only 2 copies. */
+    /** A full node has no tolerance above its target, since its partitions need substitutes. */
     public boolean isBalanced(int nodeId) {
         double surplus = getSurplus(nodeId);
-        return Math.abs(surplus) <= getTolerance(nodeId)
-                && !(surplus > 0 && observation.getNode(nodeId).isFull());
+        return Math.abs(surplus) <= getTolerance(nodeId) && !(surplus > 0 && lacksSpace(nodeId));
     }
 
     double getTolerance(int nodeId) {
@@ -130,7 +133,22 @@ public final class Layout {
     }
 
     boolean canReceive(int partition, int nodeId) {
-        return freeBytes[nodeId] > getPartitionBytes(partition) && !isUsed(partition, nodeId);
+        return hasSpace(nodeId, getPartitionBytes(partition)) && !isUsed(partition, nodeId);
+    }
+
+    /** Whether the node has more than {@code byteCount} free, after the copies that it has been ordered to make. */
+    boolean hasSpace(int nodeId, long byteCount) {
+        return freeBytes[nodeId] > byteCount && !lacksSpace(nodeId);
+    }
+
+    /** Whether the map says that the node is full. */
+    boolean isFull(int nodeId) {
+        return fullIds.get(nodeId);
+    }
+
+    /** Whether the map or the node's last heartbeat says that it is full. */
+    public boolean lacksSpace(int nodeId) {
+        return spacelessIds.get(nodeId);
     }
 
     private int getHomeAfterRestore(int partition, int slot) {

@@ -14,19 +14,25 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a ledger member knows of a node from its heartbeats.
+ * What a ledger member knows of a node from its heartbeats and from pings.
  *
+ * @param lastHeartbeat possibly of an earlier incarnation
+ * @param adoptedEpoch the highest epoch that its present incarnation has reported, or 0
  * @param isResponsive whether its last heartbeat is recent and its disk works
  * @param isSilent whether it is not responsive, although the member was able to hear it
  */
 public record NodeObservation(
         LedgerRequest.@Nullable Heartbeat lastHeartbeat,
+        long adoptedEpoch,
         long heartbeatAgeNanos,
         boolean isResponsive,
         boolean isSilent,
-        Traffic traffic) {
+        Traffic traffic,
+        NodeContents contents,
+        Reachability reachability) {
 
-    public static final NodeObservation UNKNOWN = new NodeObservation(null, 0, false, false, Traffic.NONE);
+    public static final NodeObservation UNKNOWN =
+            new NodeObservation(null, 0, 0, false, false, Traffic.NONE, NodeContents.UNKNOWN, Reachability.UNTESTED);
 
     private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final NodeStatistics NO_STATISTICS =
@@ -60,6 +66,28 @@ public record NodeObservation(
     /** Whether it has missed two heartbeats. Nodes that stop together are all overdue before the first is silent. */
     public boolean isOverdue() {
         return heartbeatAgeNanos >= OVERDUE_NANOS;
+    }
+
+    /** Whether it is responsive, and its RPC port is not known to be blocked. */
+    public boolean isServing() {
+        return isResponsive && reachability.isReachable();
+    }
+
+    /** Whether its process runs and may have its data, even if it is unreachable, not registered or refused. */
+    public boolean isRunning() {
+        return (isResponsive || reachability.isAnswering()) && !hasDiskFault();
+    }
+
+    /** Whether its present incarnation reports a stalled or failed disk. */
+    public boolean hasDiskFault() {
+        return adoptedEpoch > 0 && lastHeartbeat != null && !lastHeartbeat.isDiskHealthy();
+    }
+
+    /** Whether it has found, at {@code minEpoch} or later, that the map lists exactly the partitions that it holds. */
+    public boolean hasConfirmedHoldings(long minEpoch) {
+        return adoptedEpoch >= minEpoch
+                && lastHeartbeat != null
+                && lastHeartbeat.holderReports().isEmpty();
     }
 
     public boolean isFull() {

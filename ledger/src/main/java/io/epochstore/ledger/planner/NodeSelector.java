@@ -33,13 +33,33 @@ final class NodeSelector {
                 id -> layout.canReceive(partition, id));
     }
 
+    /**
+     * As {@link #selectHome}, for a slot whose home is leaving. The slot's substitute has the recent writes and needs no
+     * replacement, so it wins unless it is a worse home.
+     */
+    int selectSuccessor(int partition, int slot) {
+        int otherId = selectHome(partition, slot);
+        int memberId = layout.getMemberId(partition, slot);
+        boolean isBackfilled = !layout.getAssignment(partition).isDeferred(memberId);
+        if (!layout.isAvailable(memberId)
+                || layout.lacksSpace(memberId)
+                || (!isBackfilled && !layout.hasSpace(memberId, layout.getPartitionBytes(partition)))) {
+            return otherId;
+        }
+        boolean prefersMember = otherId == NO_NODE
+                || (layout.computeHomePenalty(partition, slot, memberId)
+                                <= layout.computeHomePenalty(partition, slot, otherId)
+                        && (isBackfilled || layout.getSurplus(memberId) < layout.getSurplus(otherId) + 1));
+        return prefersMember ? memberId : otherId;
+    }
+
     /** Chooses as for a home, so that the writes that the substitute takes are in the right location if repair follows. */
     int selectSubstitute(int partition, int slot) {
         return selectNode(
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 0)),
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 1)),
                 true,
-                id -> layout.getFreeBytes(id) > 0 && !layout.isUsed(partition, id));
+                id -> layout.hasSpace(id, 0) && !layout.isUsed(partition, id));
     }
 
     /** Chooses a home for an empty partition whose other homes, so far, are the two peers. */

@@ -46,10 +46,12 @@ public final class Planner {
         PlanBuilder plan = new PlanBuilder(layout);
 
         Substitution substitution = new Substitution(layout, selector, plan);
-        for (int partition : layout.listCandidates(id -> !layout.isLive(id) || layout.isSilent(id))) {
+        for (int partition :
+                layout.listCandidates(id -> !layout.isLive(id) || layout.isSilent(id) || layout.isFull(id))) {
             substitution.planPartition(partition);
         }
         boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();
+        new FullNodeRelief(layout, selector, plan).planMoves();
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.
         if (!hasRelocations && !MassFailure.isPresent(state.map())) {
             new Balancer(layout, selector, plan, random).planMoves();

@@ -10,7 +10,7 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.SafetyCheck;
 
-/** Keeps a partition writable while members are away, and moves no stored data unless fewer than two copies are live. */
+/** Keeps a partition writable while members are away or full, and moves no stored data unless fewer than two copies are live. */
 final class Substitution {
     private static final int NO_SLOT = -1;
 
@@ -32,6 +32,11 @@ final class Substitution {
         for (int slot = 0; slot < ReplicaSet.SIZE && !plan.isDecided(partition); slot++) {
             if (canReturnHome(partition, slot)) {
                 plan.addMove(Move.Kind.RETURN, partition, slot, layout.getHomeId(partition, slot));
+            }
+        }
+        for (int slot = 0; slot < ReplicaSet.SIZE && !plan.isDecided(partition); slot++) {
+            if (layout.isFull(layout.getMemberId(partition, slot))) {
+                addSubstitute(partition, slot);
             }
         }
         if (!plan.isDecided(partition)
@@ -59,7 +64,7 @@ final class Substitution {
 
     private boolean canReturnHome(int partition, int slot) {
         int homeId = layout.getHomeId(partition, slot);
-        return homeId != layout.getMemberId(partition, slot) && layout.isAvailable(homeId);
+        return homeId != layout.getMemberId(partition, slot) && layout.isAvailable(homeId) && !layout.isFull(homeId);
     }
 
     private void replaceMember(int partition, int slot) {
@@ -68,12 +73,26 @@ final class Substitution {
         int newHomeId = isHomeLost ? selector.selectHome(partition, slot) : NO_NODE;
         if (newHomeId != NO_NODE) {
             plan.addMove(Move.Kind.EVACUATE, partition, slot, newHomeId);
-            return;
+        } else {
+            substituteMember(partition, slot);
         }
+    }
+
+    /** Replaces a member that is absent or leaving. If no node has space, a full home takes its slot back. */
+    void substituteMember(int partition, int slot) {
+        int homeId = layout.getHomeId(partition, slot);
+        if (!addSubstitute(partition, slot) && layout.isAvailable(homeId)) {
+            plan.addMove(Move.Kind.RETURN, partition, slot, homeId);
+        }
+    }
+
+    /** Returns whether a node can take the slot. */
+    private boolean addSubstitute(int partition, int slot) {
         int substituteId = selector.selectSubstitute(partition, slot);
         if (substituteId != NO_NODE) {
             plan.addMove(Move.Kind.SUBSTITUTE, partition, slot, substituteId);
         }
+        return substituteId != NO_NODE;
     }
 
     /** Orders a substitute's backfill if the partition is short of copies, or if an operation waits for it to settle. */
@@ -84,10 +103,10 @@ final class Substitution {
         for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
             int memberId = layout.getMemberId(partition, slot);
             // A member that is catching up counts: a backfill would not give a second copy any sooner.
-            if (layout.isLive(layout.getHomeId(partition, slot))
-                    || (layout.isLive(memberId) && !assignment.isDeferred(memberId))) {
+            if (canHoldAllBlobs(layout.getHomeId(partition, slot))
+                    || (canHoldAllBlobs(memberId) && !assignment.isDeferred(memberId))) {
                 copyCount++;
-            } else if (layout.isAvailable(memberId)) {
+            } else if (layout.isAvailable(memberId) && !layout.isFull(memberId)) {
                 deferredSlot = slot;
             }
         }
@@ -96,10 +115,20 @@ final class Substitution {
         }
     }
 
-    /** Whether a previous set holds up a declared loss, or the drain of a node that has already been replaced. */
+    private boolean canHoldAllBlobs(int nodeId) {
+        return layout.isLive(nodeId) && !layout.isFull(nodeId);
+    }
+
+    /** Whether a previous set holds up a declared loss, a release, or the drain of a node that has already been replaced. */
     private boolean isSettlingAwaited(int partition) {
         ClusterMap map = layout.getState().map();
-        return layout.getAssignment(partition).previous().stream()
+        Assignment assignment = layout.getAssignment(partition);
+        if (assignment.formerHolderIds().stream()
+                .map(map::getNode)
+                .anyMatch(node -> node.isRetiring() && !node.isGone())) {
+            return true;
+        }
+        return assignment.previous().stream()
                 .anyMatch(set -> map.hasDeclaredMember(set)
                         || set.listNodeIds().stream()
                                 .anyMatch(id -> map.getNode(id).state() == NodeState.DRAINING

@@ -32,16 +32,19 @@ final class MaintenanceBatch {
                         .add(node.id());
             }
         }
-        Map<Integer, List<Assignment>> assignmentsByNodeId = new HashMap<>();
-        for (Assignment assignment : map.assignments()) {
-            for (int nodeId : assignment.listNamedNodeIds()) {
-                assignmentsByNodeId
-                        .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                        .add(assignment);
+        Map<Integer, List<Integer>> partitionsByNodeId = new HashMap<>();
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            Assignment assignment = map.getAssignment(partition);
+            for (List<Integer> nodeIds : List.of(assignment.listNamedNodeIds(), assignment.formerHolderIds())) {
+                for (int nodeId : nodeIds) {
+                    partitionsByNodeId
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(partition);
+                }
             }
         }
         BitSet servingIds = new BitSet();
-        map.nodes().forEach(node -> servingIds.set(node.id(), node.isLive() && observation.isResponsive(node.id())));
+        map.nodes().forEach(node -> servingIds.set(node.id(), node.isLive()));
 
         List<Integer> candidateIds = candidatesByRack.values().stream()
                 .sorted(Comparator.comparingInt(rack -> -rack.size()))
@@ -49,11 +52,13 @@ final class MaintenanceBatch {
                 .toList();
         List<Integer> selectedIds = new ArrayList<>();
         for (int candidateId : candidateIds) {
-            IntPredicate remains = id -> id != candidateId && servingIds.get(id);
+            IntPredicate keepsCopies = partition -> SafetyCheck.countHolders(
+                            map.getAssignment(partition),
+                            id -> id != candidateId && servingIds.get(id) && observation.isSoundHolder(id, partition))
+                    >= SafetyCheck.MIN_LIVE_COPIES;
             if (selectedIds.size() < maxCount
-                    && assignmentsByNodeId.getOrDefault(candidateId, List.of()).stream()
-                            .allMatch(assignment ->
-                                    SafetyCheck.countHolders(assignment, remains) >= SafetyCheck.MIN_LIVE_COPIES)) {
+                    && partitionsByNodeId.getOrDefault(candidateId, List.of()).stream()
+                            .allMatch(keepsCopies::test)) {
                 selectedIds.add(candidateId);
                 servingIds.clear(candidateId);
             }

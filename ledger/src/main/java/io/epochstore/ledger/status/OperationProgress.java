@@ -3,6 +3,7 @@ package io.epochstore.ledger.status;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -57,7 +58,7 @@ public final class OperationProgress {
 
     /** Whether the operation is done, given that the planner has no move for this state. */
     public boolean isComplete() {
-        if (!pendingPartitions.isEmpty() || operation.isAwaitingFence()) {
+        if (!pendingPartitions.isEmpty() || operation.isAwaitingFence() || hasUnreportedHoldings()) {
             return false;
         }
         if (!isFilling()) {
@@ -81,7 +82,45 @@ public final class OperationProgress {
             analysis.checkReceivers(listAbsentNodes(), deficitCount > 0);
         }
         analysis.checkPartitions(pendingPartitions, operation.getType());
+        if (operation.getType() == OperationType.RETIRE) {
+            analysis.checkFormerHolders(pendingPartitions, nodeIds);
+        }
         return analysis.listBlockers();
+    }
+
+    /** Lists the waits that end by themselves, and so leave the operation running. */
+    List<Blocker> listWaits() {
+        if (operation.isAwaitingFence()) {
+            String message = "the loss takes effect once a majority of the ledger's members has applied epoch "
+                    + operation.epoch();
+            return List.of(Blocker.create(Blocker.Code.AWAITING_FENCE, message, map.listNames(nodeIds), List.of()));
+        }
+        if (operation.getType() != OperationType.RETIRE) {
+            return List.of();
+        }
+
+        List<Integer> releasingIds =
+                nodeIds.stream().filter(id -> !map.getNode(id).isGone()).toList();
+        NodeFilter releasingNodes = new NodeFilter(releasingIds);
+        List<Integer> partitions = pendingPartitions.stream()
+                .filter(partition -> releasingNodes.isFormerHolderOf(map.getAssignment(partition)))
+                .toList();
+        if (partitions.isEmpty()) {
+            return List.of();
+        }
+        String message = "%d partitions are released once all 3 members have read and verified each blob"
+                .formatted(partitions.size());
+        return List.of(Blocker.create(Blocker.Code.AWAITING_RELEASE, message, map.listNames(releasingIds), partitions));
+    }
+
+    /** Whether a retiring node may hold partitions that do not list it as a former holder. */
+    private boolean hasUnreportedHoldings() {
+        return operation.getType() == OperationType.RETIRE
+                && nodeIds.stream()
+                        .map(map::getNode)
+                        .anyMatch(node -> !node.isGone()
+                                && node.state() != NodeState.PENDING
+                                && !observation.getNode(node.id()).hasConfirmedHoldings(operation.epoch()));
     }
 
     private boolean isFilling() {
@@ -110,15 +149,13 @@ public final class OperationProgress {
                 isPendingSlot(partition, 0) || isPendingSlot(partition, 1) || isPendingSlot(partition, 2);
             case DRAIN -> filter.isAssignedTo(state, partition);
             case RETIRE ->
-                !nodeIds.stream().allMatch(id -> SafetyCheck.permitsRetire(state, partition, id, this::isCounted));
+                !nodeIds.stream()
+                        .allMatch(id -> SafetyCheck.permitsRetire(state, partition, id, observation::isSoundHolder));
             case MAINTENANCE ->
-                !nodeIds.stream().allMatch(id -> SafetyCheck.permitsStop(map, partition, id, this::isCounted));
+                !nodeIds.stream()
+                        .allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder));
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
         };
-    }
-
-    private boolean isCounted(int nodeId, int partition) {
-        return observation.isResponsive(nodeId);
     }
 
     private boolean awaitsDeclaredLoss(int partition) {

@@ -3,8 +3,6 @@ package io.epochstore.ledger.status;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.CoverRule;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -12,6 +10,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
@@ -23,19 +22,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 
 /** Finds the causes that keep partitions from settling, grouped by the action that removes them. */
 final class StallAnalysis {
     private static final int MAX_LISTED_DIGESTS = 1024;
 
     /** The nodes and partitions of one cause. */
-    private record Group(NavigableSet<String> nodeNames, List<Integer> partitions) {}
+    private record Group(NavigableSet<Integer> nodeIds, NavigableSet<Integer> partitions) {}
 
     private final LedgerState state;
     private final ClusterMap map;
     private final ClusterObservation observation;
     private final Layout layout;
+    private final Advisor advisor;
     private final Map<Blocker.Code, Group> groups = new EnumMap<>(Blocker.Code.class);
     private final List<Blocker> blockers = new ArrayList<>();
 
@@ -44,18 +43,7 @@ final class StallAnalysis {
         this.map = state.map();
         this.observation = observation;
         this.layout = layout;
-    }
-
-    /** Returns the nodes whose return, or declared loss, the partition needs before any member can sync; often none. */
-    static List<Integer> listUncoveredNodeIds(ClusterMap map, ClusterObservation observation, Assignment assignment) {
-        IntPredicate isReachable = id -> map.getNode(id).health() == NodeHealth.UP
-                && !observation.getNode(id).isSilent();
-        return assignment.previous().stream()
-                .filter(set -> CoverRule.findClause(map, assignment, set, isReachable) == null)
-                .flatMap(set -> set.listNodeIds().stream()
-                        .filter(id -> !isReachable.test(id) || map.getNode(id).isLostTo(set)))
-                .distinct()
-                .toList();
+        this.advisor = new Advisor(state, observation);
     }
 
     void checkReceivers(List<Integer> absentNodeIds, boolean needsBalancing) {
@@ -97,7 +85,7 @@ final class StallAnalysis {
 
     private void checkMembers(int partition, OperationType type) {
         Assignment assignment = map.getAssignment(partition);
-        addPartition(Blocker.Code.NO_COVER, partition, listUncoveredNodeIds(map, observation, assignment));
+        addPartition(Blocker.Code.NO_COVER, partition, CoverAnalysis.listAwaitedNodeIds(map, observation, assignment));
         List<Integer> memberIds = assignment.current().listNodeIds();
         // An absent member that is leaving, or is in maintenance, is being replaced and delays nothing.
         List<Integer> absentIds = memberIds.stream()
@@ -111,10 +99,42 @@ final class StallAnalysis {
             addPartition(Blocker.Code.NODE_UNAVAILABLE, partition, absentIds);
         }
         List<Integer> fullIds = memberIds.stream()
-                .filter(id -> observation.getNode(id).isFull()
-                        && assignment.getSyncedEpoch(id) < assignment.current().startEpoch())
+                .filter(id -> layout.lacksSpace(id)
+                        && (assignment.getSyncedEpoch(id) < assignment.current().startEpoch()
+                                || getContents(id).laggingPartitions().contains(partition)))
                 .toList();
         addPartition(Blocker.Code.NO_SPACE, partition, fullIds);
+        if (type == OperationType.RETIRE || type == OperationType.MAINTENANCE) {
+            List<Integer> damagedIds = memberIds.stream()
+                    .filter(id ->
+                            !isAbsent(id) && getContents(id).damagedPartitions().contains(partition))
+                    .toList();
+            addPartition(Blocker.Code.DAMAGED_COPIES, partition, damagedIds);
+        }
+    }
+
+    /** A retiring node releases its partitions itself. One that has failed needs two other holders of each instead. */
+    void checkFormerHolders(List<Integer> partitions, List<Integer> retiringIds) {
+        List<Integer> silentIds = retiringIds.stream()
+                .filter(id ->
+                        !map.getNode(id).isGone() && observation.getNode(id).isSilent())
+                .toList();
+        if (!silentIds.isEmpty()) {
+            addNodes(Blocker.Code.NODE_UNAVAILABLE, silentIds);
+        }
+        for (int partition : partitions) {
+            Assignment assignment = map.getAssignment(partition);
+            if (assignment.formerHolderIds().stream()
+                    .anyMatch(id -> retiringIds.contains(id)
+                            && !SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder))) {
+                List<Integer> uncountedIds = assignment.current().listNodeIds().stream()
+                        .filter(id -> isAbsent(id)
+                                || !assignment.isFullHolder(id)
+                                || !observation.isSoundHolder(id, partition))
+                        .toList();
+                addPartition(Blocker.Code.TOO_FEW_COPIES, partition, uncountedIds);
+            }
+        }
     }
 
     private void checkDigests(List<Integer> partitions) {
@@ -123,41 +143,53 @@ final class StallAnalysis {
                 .limit(MAX_LISTED_DIGESTS)
                 .toList();
         if (!digests.isEmpty()) {
-            String message =
-                    "%d blobs have no reachable intact copy; bring their holders back, upload them again or declare_loss"
-                            .formatted(digests.size());
+            String message = "%d blobs have no reachable intact copy. %s"
+                    .formatted(
+                            digests.size(),
+                            advisor.adviseUnavailableBlobs(digests).text());
             blockers.add(new Blocker(Blocker.Code.BLOBS_UNAVAILABLE, message, List.of(), 0, List.of(), digests));
         }
     }
 
     List<Blocker> listBlockers() {
         List<Blocker> all = new ArrayList<>();
-        groups.forEach((code, group) ->
-                all.add(Blocker.create(code, describeGroup(code, group), group.nodeNames(), group.partitions())));
+        groups.forEach((code, group) -> all.add(Blocker.create(
+                code, describeGroup(code, group), map.listNames(group.nodeIds()), List.copyOf(group.partitions()))));
         all.addAll(blockers);
         return List.copyOf(all);
     }
 
-    private static String describeGroup(Blocker.Code code, Group group) {
+    private String describeGroup(Blocker.Code code, Group group) {
         int count = group.partitions().size();
+        List<String> names = map.listNames(group.nodeIds());
         return switch (code) {
             case NO_COVER ->
-                "%d partitions may have blobs that only %s hold; start those nodes, or declare_loss for all of them"
-                        .formatted(count, group.nodeNames());
-            case NODE_UNAVAILABLE -> "%s do not respond; start or retire them".formatted(group.nodeNames());
+                "%d partitions may have blobs that only %s hold. %s"
+                        .formatted(
+                                count,
+                                names,
+                                advisor.adviseCover(group.nodeIds()).text());
+            case NODE_UNAVAILABLE ->
+                "%s do not respond. %s"
+                        .formatted(
+                                names,
+                                advisor.adviseAbsentNodes("Bring them back", group.nodeIds())
+                                        .text());
             case NO_SPACE ->
-                "%d partitions need more space than is free (full nodes: %s); add nodes"
-                        .formatted(count, group.nodeNames());
+                "%d partitions need more space than is free (full nodes: %s); add nodes".formatted(count, names);
             case TOO_FEW_NODES -> "fewer than %d nodes are active and live; add nodes".formatted(ReplicaSet.SIZE);
-            case TOO_FEW_COPIES,
-                    BLOBS_UNAVAILABLE,
-                    NOT_LOST,
-                    REPAIR_PAUSED,
-                    SUPERSEDED,
-                    DAMAGED_COPIES,
-                    AWAITING_RELEASE,
-                    AWAITING_FENCE -> throw new IllegalArgumentException("code=%s has no group".formatted(code));
+            case TOO_FEW_COPIES ->
+                "%d partitions have fewer than %d live copies on other nodes, until %s have returned or synced"
+                        .formatted(count, SafetyCheck.MIN_LIVE_COPIES, names);
+            case DAMAGED_COPIES ->
+                "%d partitions have damaged or unreadable copies on %s, which must be repaired first; if this lasts, check their disks"
+                        .formatted(count, names);
+            default -> throw new IllegalArgumentException("code=%s has no group".formatted(code));
         };
+    }
+
+    private NodeContents getContents(int nodeId) {
+        return observation.getNode(nodeId).contents();
     }
 
     private boolean isAbsent(int nodeId) {
@@ -171,8 +203,8 @@ final class StallAnalysis {
     }
 
     private Group addNodes(Blocker.Code code, List<Integer> nodeIds) {
-        Group group = groups.computeIfAbsent(code, _ -> new Group(new TreeSet<>(), new ArrayList<>()));
-        nodeIds.forEach(id -> group.nodeNames().add(map.getNode(id).name()));
+        Group group = groups.computeIfAbsent(code, _ -> new Group(new TreeSet<>(), new TreeSet<>()));
+        group.nodeIds().addAll(nodeIds);
         return group;
     }
 }

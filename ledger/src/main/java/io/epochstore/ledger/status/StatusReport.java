@@ -5,15 +5,14 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
@@ -22,16 +21,15 @@ import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.ledger.view.NodeView;
 import io.epochstore.ledger.view.OperationView;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** Builds the operator's views from one state and one observation. Runs off the loop. */
 public final class StatusReport {
@@ -50,7 +48,7 @@ public final class StatusReport {
     }
 
     public ClusterView describeCluster(MemberFacts member) {
-        List<ClusterView.Redundancy> redundancy = countRedundancy();
+        List<ClusterView.Redundancy> redundancy = CopyCounter.countRedundancy(map, observation);
         List<OperationView> operations = state.listActiveOperations().stream()
                 .map(this::describeOperation)
                 .toList();
@@ -71,6 +69,7 @@ public final class StatusReport {
         return new ClusterView(
                 map.clusterId(),
                 member.status().isCaughtUp() ? map.epoch() : null,
+                member.status().isCaughtUp() ? map.clusterVersion() : null,
                 checks.isEmpty() ? HealthCheck.Severity.OK : checks.getFirst().severity(),
                 checks,
                 map.getPartitionCount(),
@@ -83,7 +82,7 @@ public final class StatusReport {
                 redundancy,
                 nodesByState,
                 nodesByHealth,
-                Arrays.stream(observation.partitionBlobCounts()).sum(),
+                redundancy.stream().mapToLong(ClusterView.Redundancy::blobCount).sum(),
                 usedBytes,
                 freeBytes,
                 member.movedBytes(),
@@ -91,36 +90,10 @@ public final class StatusReport {
                 operations);
     }
 
-    private List<ClusterView.Redundancy> countRedundancy() {
-        int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
-        long[] blobCounts = new long[ReplicaSet.SIZE + 1];
-        long[] byteCounts = new long[ReplicaSet.SIZE + 1];
-        // A regular partition whose members are live has all of its copies.
-        partitionCounts[ReplicaSet.SIZE] = map.assignments().size();
-        blobCounts[ReplicaSet.SIZE] =
-                Arrays.stream(observation.partitionBlobCounts()).sum();
-        byteCounts[ReplicaSet.SIZE] =
-                Arrays.stream(observation.partitionBytes()).sum();
-        for (int partition :
-                state.partitionIndex().listCandidates(NodeFilter.selectNodes(map, node -> !node.isLive()))) {
-            int copies = Math.min(ReplicaSet.SIZE, map.countLiveCopies(map.getAssignment(partition)));
-            partitionCounts[ReplicaSet.SIZE]--;
-            blobCounts[ReplicaSet.SIZE] -= observation.partitionBlobCounts()[partition];
-            byteCounts[ReplicaSet.SIZE] -= observation.partitionBytes()[partition];
-            partitionCounts[copies]++;
-            blobCounts[copies] += observation.partitionBlobCounts()[partition];
-            byteCounts[copies] += observation.partitionBytes()[partition];
-        }
-        return IntStream.rangeClosed(0, ReplicaSet.SIZE)
-                .mapToObj(copies -> new ClusterView.Redundancy(
-                        copies, partitionCounts[copies], blobCounts[copies], byteCounts[copies]))
-                .toList();
-    }
-
     public List<NodeView> listNodes() {
         int[] memberCounts = state.partitionIndex().countMemberships(state.lastNodeId());
         Map<Integer, List<Integer>> accusers = NodeObservation.collectAccusers(observation.nodes());
-        Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, (id, _) -> observation.isResponsive(id));
+        Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, observation::isSoundHolder);
         return listNewestNodes().stream()
                 .map(node -> describeNode(
                         node,
@@ -135,6 +108,8 @@ public final class StatusReport {
         LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
         NodeStatistics statistics = observed.getStatistics();
         NodeProfile profile = node.profile();
+        ProcessVersion version =
+                Objects.requireNonNullElse(state.getNodeRecord(node.id()).version(), new ProcessVersion("0.1.0", 1, 1));
         return new NodeView(
                 node.id(),
                 node.name(),
@@ -145,15 +120,21 @@ public final class StatusReport {
                 node.state(),
                 node.health(),
                 node.incarnation(),
+                version.release(),
+                version.minVersion(),
+                version.maxVersion(),
                 !accuserNames.isEmpty(),
                 accuserNames,
                 isSafeToStop,
-                heartbeat == null || heartbeat.isDiskHealthy(),
+                !observed.hasDiskFault(),
+                observed.reachability().isReachable(),
+                node.isFull(),
                 heartbeat == null ? null : heartbeat.epoch(),
                 heartbeat == null ? null : TimeUnit.NANOSECONDS.toMillis(observed.heartbeatAgeNanos()),
                 partitionCount,
                 (int) Math.round(layout.getTargetLoad(node.id())),
                 statistics.backfillPartitionCount(),
+                observed.contents().laggingPartitions().size(),
                 statistics.blobCount(),
                 statistics.damagedBlobCount(),
                 statistics.usedBytes(),
@@ -193,7 +174,7 @@ public final class StatusReport {
                 operation.epoch(),
                 operation.startTimeMillis(),
                 progress == null ? operation.endTimeMillis() : null,
-                blockers,
+                progress != null && blockers.isEmpty() ? progress.listWaits() : blockers,
                 operation.affectedPartitionCount(),
                 progress == null ? 0 : progress.getPartitionsLeft(),
                 Math.max(bytesLeft, totalBytesByOperationId.getOrDefault(operation.id(), 0L)),

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the cluster on one screen.
  *
- * @param epoch null until the member has caught up after its start
+ * @param epoch null, as is {@code clusterVersion}, until the member has caught up after its start
  * @param health the highest severity among {@code checks}
- * @param minLiveCopies the fewest live full copies of any partition; 0 before the first placement
+ * @param minLiveCopies the fewest live copies of any partition; 0 before the first placement
  * @param redundancy indexed by the number of live copies, from 0 to "3 or more"
  * @param blobCount distinct blobs, not copies
  * @param usedBytes the content of all copies
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterView(
         UUID clusterId,
         @Nullable Long epoch,
+        @Nullable Integer clusterVersion,
         HealthCheck.Severity health,
         List<HealthCheck> checks,
         int partitionCount,
@@ -37,7 +38,7 @@ public record ClusterView(
         Traffic traffic,
         List<OperationView> operations) {
 
-    /** The partitions that have {@code liveCopies} live full copies, and their contents. */
+    /** The partitions whose least replicated blob has {@code liveCopies} live copies, and the blobs that have that many. */
     public record Redundancy(int liveCopies, int partitionCount, long blobCount, long byteCount) {}
 
     /** Returns a copy that also has {@code addedChecks}, with the most severe check first. */
@@ -48,6 +49,7 @@ public record ClusterView(
         return new ClusterView(
                 clusterId,
                 epoch,
+                clusterVersion,
                 allChecks.isEmpty() ? health : allChecks.getFirst().severity(),
                 allChecks,
                 partitionCount,

@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One storage node.
  *
+ * @param version the release with which it last registered, which supports the cluster versions {@code minVersion} to {@code maxVersion}
  * @param suspectedBy the nodes whose gossip suspects this one
  * @param safeToStop whether the process may be stopped now (P8); withdrawn if that stops being true
+ * @param reachable false while all recent pings of its RPC port have failed
  * @param lastHeartbeatEpoch null, as is the age, if this member has had no heartbeat from the node
  * @param partitionCount the partitions whose current set contains the node
  * @param targetPartitionCount its share by weight
+ * @param laggingPartitionCount the partitions in which it has for several seconds lacked blobs
  */
 public record NodeView(
         int id,
@@ -24,15 +27,21 @@ public record NodeView(
         NodeState state,
         NodeHealth health,
         long incarnation,
+        String version,
+        int minVersion,
+        int maxVersion,
         boolean suspected,
         List<String> suspectedBy,
         boolean safeToStop,
         boolean diskHealthy,
+        boolean reachable,
+        boolean full,
         @Nullable Long lastHeartbeatEpoch,
         @Nullable Long heartbeatAgeMillis,
         int partitionCount,
         int targetPartitionCount,
         int backfillPartitionCount,
+        int laggingPartitionCount,
         long blobCount,
         long damagedBlobCount,
         long usedBytes,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An operation and its progress.
  *
  * @param endTimeMillis null while it is active
- * @param blockers why it is refused, blocked or superseded
+ * @param blockers why it is refused, blocked or superseded, or for what it waits while it is running
  * @param affectedPartitions the partitions that named its nodes; for a declared loss, those that may lose blobs
  * @param bytesTotal the highest {@code bytesLeft} that this member has seen
  * @param bytesLeft an estimate, in whole partitions, of the data still to copy

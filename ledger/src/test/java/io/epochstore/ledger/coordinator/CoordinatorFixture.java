@@ -2,10 +2,14 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerMembership;
@@ -29,11 +33,13 @@ import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.HealthCheck;
+import io.epochstore.ledger.view.NodeView;
 import io.epochstore.ledger.view.OperationView;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +52,17 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A coordinator on a simulated loop, with a one-member log and nodes that only send heartbeats and sync instantly. */
 final class CoordinatorFixture implements LedgerLog, Transport {
     private static final long COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int HEARTBEATS_PER_USAGE = 5;
+    private static final int BLOB_BYTES = 100;
+
+    private static final Endpoint MEMBER = new Endpoint("ledger-1", "ledger-host", 7000);
+    private static final Response TIMEOUT = new Response.Failure(ErrorCode.TIMEOUT, "timeout");
 
     /** A storage node and its faults. */
     static final class FakeNode {
@@ -60,6 +72,22 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         boolean reachesLedger = true;
         boolean isReachable = true;
         boolean isDiskHealthy = true;
+        boolean isPortOpen = true;
+
+        /** The answer to every request, if it is not null. */
+        Response.Failure refusal;
+
+        /** The most blobs that it holds of one partition. */
+        long maxBlobCount = Long.MAX_VALUE;
+
+        final BitSet heldPartitions = new BitSet();
+        List<Integer> damagedPartitions = List.of();
+        List<Integer> laggingPartitions = List.of();
+        List<Digest> unavailableDigests = List.of();
+        boolean canSync = true;
+        boolean canRelease = true;
+        int heartbeatCount;
+        long usedBytes = 1;
         long movedBytes;
         long writeRetryMicros;
         long freeBytes = LedgerFixture.CAPACITY_BYTES;
@@ -86,6 +114,11 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     boolean isLeader = true;
     boolean hasQuorum = true;
+    int sentRequestCount;
+    long blobsPerPartition = 10;
+
+    /** Selects the nodes to which the member can open a connection. */
+    Predicate<FakeNode> canConnect = _ -> true;
 
     /** Selects the nodes whose gossip notices an unreachable peer. */
     Predicate<FakeNode> canSuspect = _ -> true;
@@ -131,19 +164,43 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     @Override
     public LogStatus getStatus() {
-        LedgerMembership membership = new LedgerMembership(1, List.of(), List.of());
+        LedgerMembership membership = new LedgerMembership(1, List.of(MEMBER), List.of());
         return new LogStatus("ledger-1", "ledger-1", isLeader, true, appendedCommands.size(), membership);
     }
 
     @Override
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
-        FakeNode node = nodes.get(target.name());
-        if (node.isReachable && node.isDiskHealthy) {
-            loop.execute(() -> handler.accept(new Response.Pong(state.getEpoch(), node.registration.incarnation())));
-        } else {
-            loop.schedule(timeoutNanos, () -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "timeout")));
+        if (target.equals(MEMBER)) {
+            loop.execute(() -> coordinator.handleRequest(request, handler));
+            return;
         }
+        sentRequestCount++;
+        FakeNode node = nodes.get(target.name());
+        Response response = canConnect.test(node) ? answerPing(node) : TIMEOUT;
+        if (response instanceof Response.Pong && request instanceof Request.PingPeer(int peerId)) {
+            Response peerResponse =
+                    answerPing(nodes.get(state.map().getNode(peerId).name()));
+            Response result =
+                    new Response.PeerPinged(peerResponse instanceof Response.Failure failure ? failure : null);
+            loop.schedule(
+                    peerResponse.equals(TIMEOUT) ? Request.PingPeer.PING_TIMEOUT_NANOS : 0,
+                    () -> handler.accept(result));
+        } else {
+            loop.schedule(response.equals(TIMEOUT) ? timeoutNanos : 0, () -> handler.accept(response));
+        }
+    }
+
+    private Response answerPing(FakeNode node) {
+        if (node.refusal != null) {
+            return node.refusal;
+        }
+        if (node.registration == null) {
+            return new Response.Failure(ErrorCode.UNAVAILABLE, "not registered");
+        }
+        return node.isReachable && node.isPortOpen && node.isDiskHealthy
+                ? new Response.Pong(state.getEpoch(), node.registration.incarnation())
+                : TIMEOUT;
     }
 
     String[] startNodes(int count) {
@@ -167,6 +224,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         node.setRunning(true);
         node.registration = null;
         node.movedBytes = 0;
+        node.heartbeatCount = 0;
         coordinator.handleRequest(
                 createRegister(node.profile, node.storeId),
                 response -> node.registration = (Response.Registered) response);
@@ -187,21 +245,63 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                         !peer.isReachable && peer.registration != null && node.isReachable && canSuspect.test(node))
                 .map(peer -> peer.registration.nodeId())
                 .toList();
+        List<LedgerRequest.SyncReport> reports = node.canSync ? listReports(node.registration.nodeId()) : List.of();
+        List<LedgerRequest.HolderReport> holderReports = updateHeldPartitions(node);
         Request heartbeat = new LedgerRequest.Heartbeat(
                 node.registration.nodeId(),
                 node.registration.incarnation(),
                 state.getEpoch(),
                 node.isDiskHealthy,
                 suspectedIds,
-                listReports(node.registration.nodeId()),
+                reports,
                 new NodeStatistics(
-                        0, 1, node.freeBytes, 0, node.movedBytes, 0, 3, 0, 0, 0, 0, 0, 0, node.writeRetryMicros),
-                List.of(new PartitionUsage(random.nextInt(128), 10, 1000)),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
+                        0,
+                        node.usedBytes,
+                        node.freeBytes,
+                        node.damagedPartitions.size(),
+                        node.movedBytes,
+                        0,
+                        3,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        node.writeRetryMicros),
+                node.heartbeatCount++ % HEARTBEATS_PER_USAGE == 0 ? listUsage(node) : null,
+                node.unavailableDigests,
+                holderReports,
+                node.damagedPartitions,
+                node.laggingPartitions);
         coordinator.handleRequest(heartbeat, _ -> {});
+    }
+
+    /** Adds the partitions that the node has synced, and releases those that P10 permits. */
+    private List<LedgerRequest.HolderReport> updateHeldPartitions(FakeNode node) {
+        ClusterMap map = state.map();
+        NodeInfo info = map.getNode(node.registration.nodeId());
+        boolean canRelease = node.canRelease && (info.state() == NodeState.ACTIVE || info.isRetiring());
+        List<LedgerRequest.HolderReport> reports = new ArrayList<>();
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            Assignment assignment = map.getAssignment(partition);
+            if (assignment.isFullHolder(info.id())) {
+                node.heldPartitions.set(partition);
+            } else if (canRelease
+                    && assignment.isSettled()
+                    && assignment.formerHolderIds().contains(info.id())) {
+                node.heldPartitions.clear(partition);
+                reports.add(new LedgerRequest.HolderReport(partition, map.epoch(), false));
+            }
+        }
+        return reports;
+    }
+
+    private List<PartitionUsage> listUsage(FakeNode node) {
+        long blobCount = Math.min(blobsPerPartition, node.maxBlobCount);
+        return node.heldPartitions.stream()
+                .mapToObj(partition -> new PartitionUsage(partition, blobCount, blobCount * BLOB_BYTES))
+                .toList();
     }
 
     private List<LedgerRequest.SyncReport> listReports(int nodeId) {
@@ -261,6 +361,29 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     List<String> listCheckCodes() {
         return describeCluster().checks().stream().map(HealthCheck::code).toList();
+    }
+
+    HealthCheck getCheck(String code) {
+        List<HealthCheck> checks = describeCluster().checks();
+        assertThat(checks).extracting(HealthCheck::code).contains(code);
+        return checks.stream()
+                .filter(check -> check.code().equals(code))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    NodeView describeNode(String name) {
+        return this.<List<NodeView>>awaitResult(coordinator.getAdmin()::listNodes).stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Stops the nodes, and waits until they are {@code DOWN} and their peers have synced. */
+    void killNodes(String... names) {
+        Stream.of(names).forEach(name -> nodes.get(name).setRunning(false));
+        runUntil(() -> Stream.of(names).allMatch(name -> getHealth(name) != NodeHealth.UP), 12);
+        runSeconds(2);
     }
 
     static <T> T getValue(AdminResult<T> result) {

@@ -23,7 +23,7 @@ class FailureDetectorTest {
         for (int count = 0; count < 6; count++) {
             node.setRunning(false);
             fixture.runSeconds(3);
-            assertThat(fixture.listCheckCodes()).containsExactly("NODE_SUSPECTED");
+            assertThat(fixture.listCheckCodes()).containsExactly("REDUCED_REDUNDANCY", "NODE_SUSPECTED");
             node.setRunning(true);
             fixture.runSeconds(7);
         }

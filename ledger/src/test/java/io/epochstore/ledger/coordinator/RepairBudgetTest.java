@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.Reachability;
 import io.epochstore.ledger.view.Traffic;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,7 @@ class RepairBudgetTest {
                 new NodeStatistics(0, 0, 1, 0, 0, backfillPartitionCount, minLiveCopies, 0, 0, 0, 0, 0, 0, 0);
         LedgerRequest.Heartbeat heartbeat = new LedgerRequest.Heartbeat(
                 1, 1, 1, true, List.of(), List.of(), statistics, null, List.of(), List.of(), List.of(), List.of());
-        return new NodeObservation(heartbeat, 0, true, false, Traffic.NONE);
+        return new NodeObservation(
+                heartbeat, 1, 0, true, false, Traffic.NONE, NodeContents.UNKNOWN, Reachability.UNTESTED);
     }
 }

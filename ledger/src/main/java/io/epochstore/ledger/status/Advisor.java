@@ -1,0 +1,121 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.OperationState;
+import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.RequestValidation;
+import io.epochstore.ledger.state.StateMachine;
+import io.epochstore.ledger.view.AdvisedRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Words the advice that involves an operation. It names a command only if a dry run on the heartbeats accepts it. */
+final class Advisor {
+    /** Keeps the command short enough to read. The check then advises the next digests. */
+    private static final int MAX_ADVISED_DIGESTS = 16;
+
+    /** What to do, and the operation whose command {@code text} contains, if there is one. */
+    record Advice(String text, @Nullable AdvisedRequest request) {
+        Advice(String text) {
+            this(text, null);
+        }
+    }
+
+    private final LedgerState state;
+    private final ClusterObservation observation;
+
+    Advisor(LedgerState state, ClusterObservation observation) {
+        this.state = state;
+        this.observation = observation;
+    }
+
+    /** Advises {@code remedy}, an imperative clause, and as the alternative a retire of the nodes. */
+    Advice adviseRetire(String remedy, Collection<Integer> nodeIds) {
+        if (nodeIds.stream().allMatch(id -> state.map().getNode(id).isRetiring())) {
+            return new Advice(remedy + ", or wait for their retire to complete.");
+        }
+        var request = new AdvisedRequest(OperationType.RETIRE, state.map().listNames(nodeIds), List.of());
+        String refusal = findRefusal(request);
+        return refusal == null
+                ? new Advice("%s, or run `%s`.".formatted(remedy, request.formatCommand()), request)
+                : new Advice("%s. They cannot be retired now (%s).".formatted(remedy, refusal));
+    }
+
+    /** As {@link #adviseRetire}, except for the nodes that still run, whose fault is in their network or version. */
+    Advice adviseAbsentNodes(String remedy, Collection<Integer> nodeIds) {
+        List<Integer> stoppedIds = nodeIds.stream()
+                .filter(id -> !observation.getNode(id).isRunning())
+                .toList();
+        return stoppedIds.isEmpty()
+                ? new Advice(remedy + ". Their processes still run.")
+                : adviseRetire(remedy, stoppedIds);
+    }
+
+    /** Advises how to regain the covers that wait for {@code nodeIds}. */
+    Advice adviseCover(Collection<Integer> nodeIds) {
+        List<Integer> runningIds = nodeIds.stream()
+                .filter(id -> observation.getNode(id).isRunning() && !hasOnlyLostData(id))
+                .toList();
+        if (!runningIds.isEmpty()) {
+            return new Advice("%s still run with their data. Make them serve again; their own checks name the cause."
+                    .formatted(state.map().listNames(runningIds)));
+        }
+
+        var request = new AdvisedRequest(OperationType.DECLARE_LOSS, state.map().listNames(nodeIds), List.of());
+        return adviseLoss("Start them on their own data directories", request);
+    }
+
+    /** Whether the node answers, and a cover waits only for the data that it no longer has. */
+    private boolean hasOnlyLostData(int nodeId) {
+        NodeInfo node = state.map().getNode(nodeId);
+        return !node.isGone() && CoverAnalysis.canAnswer(node, observation);
+    }
+
+    Advice adviseUnavailableBlobs(Collection<Digest> digests) {
+        return adviseLoss(
+                "Start the absent nodes, or upload the blobs again",
+                new AdvisedRequest(
+                        OperationType.DECLARE_LOSS,
+                        List.of(),
+                        digests.stream().limit(MAX_ADVISED_DIGESTS).toList()));
+    }
+
+    private Advice adviseLoss(String remedy, AdvisedRequest request) {
+        if (findRefusal(request) != null) {
+            return new Advice(remedy + ".");
+        }
+        return new Advice(
+                "%s. If that is impossible, accept the loss with `%s`.".formatted(remedy, request.formatCommand()),
+                request);
+    }
+
+    /** Returns the code with which the ledger would refuse the request, or null. */
+    private @Nullable String findRefusal(AdvisedRequest advised) {
+        var request = new OperationRequest(advised.type(), advised.nodes(), advised.digests(), "", "", null, null);
+        NavigableMap<Integer, Long> responders = new TreeMap<>();
+        state.map().nodes().stream()
+                .filter(node -> node.health() == NodeHealth.UP
+                        && observation.getNode(node.id()).isServing())
+                .forEach(node -> responders.put(node.id(), node.incarnation()));
+
+        Command command = new Command.SubmitOperation(0, request, observation.createEvidence(request, responders));
+        return switch (StateMachine.applyCommand(state, command).outcome()) {
+            case Outcome.Rejected rejected -> rejected.code().name();
+            case Outcome.Decided(Operation operation)
+            when operation.state() == OperationState.REFUSED ->
+                operation.blockers().getFirst().code().name();
+            default -> RequestValidation.findError(request);
+        };
+    }
+}

@@ -1,0 +1,56 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.view.ClusterView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Counts the cluster's partitions, blobs and bytes by their number of live copies. */
+final class CopyCounter {
+    private CopyCounter() {}
+
+    /** Returns one element for each number of live copies, from 0 to 3. */
+    static List<ClusterView.Redundancy> countRedundancy(ClusterMap map, ClusterObservation observation) {
+        Map<Integer, ServingNode> servingNodes = collectServingNodes(map, observation);
+        int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
+        long[] blobCounts = new long[ReplicaSet.SIZE + 1];
+        long[] byteCounts = new long[ReplicaSet.SIZE + 1];
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            PartitionCopies copies = new PartitionCopies(map, observation, servingNodes, partition);
+            partitionCounts[copies.getMinCopies()]++;
+
+            long countedBlobs = 0;
+            for (int level = ReplicaSet.SIZE; level >= copies.getMinCopies(); level--) {
+                long blobCount = copies.countBlobsWithAtLeast(level);
+                blobCounts[level] += blobCount - countedBlobs;
+                byteCounts[level] += copies.estimateBytes(blobCount) - copies.estimateBytes(countedBlobs);
+                countedBlobs = blobCount;
+            }
+        }
+        return IntStream.rangeClosed(0, ReplicaSet.SIZE)
+                .mapToObj(level ->
+                        new ClusterView.Redundancy(level, partitionCounts[level], blobCounts[level], byteCounts[level]))
+                .toList();
+    }
+
+    /** A node stops counting before it is {@code DOWN}, unless only this member fails to hear it. */
+    private static Map<Integer, ServingNode> collectServingNodes(ClusterMap map, ClusterObservation observation) {
+        Set<Integer> suspectIds =
+                NodeObservation.collectAccusers(observation.nodes()).keySet();
+        Map<Integer, ServingNode> nodes = new HashMap<>();
+        map.nodes().forEach(node -> {
+            NodeObservation observed = observation.getNode(node.id());
+            boolean hasStopped = observed.isSilent() && (suspectIds.contains(node.id()) || observed.hasDiskFault());
+            if (node.isLive() && observed.reachability().isReachable() && !hasStopped) {
+                nodes.put(node.id(), new ServingNode(node, observed));
+            }
+        });
+        return nodes;
+    }
+}

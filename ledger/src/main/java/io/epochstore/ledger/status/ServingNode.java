@@ -1,0 +1,35 @@
+package io.epochstore.ledger.status;
+
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.UsageReport;
+
+/** A live node that answers reads, and what it has reported of its copies. */
+record ServingNode(NodeInfo info, NodeObservation observed) {
+    UsageReport getUsage() {
+        return observed.contents().latestUsage();
+    }
+
+    boolean isFull() {
+        return info.isFull() || observed.isFull();
+    }
+
+    boolean isDamaged(int partition) {
+        return observed.contents().damagedPartitions().contains(partition);
+    }
+
+    boolean isLagging(int partition) {
+        return observed.contents().laggingPartitions().contains(partition);
+    }
+
+    /** Returns a lower bound: of the node's damaged copies, all but one for each other damaged partition may be here. */
+    long countIntactBlobs(int partition) {
+        long blobCount = getUsage().getBlobCount(partition);
+        if (!isDamaged(partition)) {
+            return blobCount;
+        }
+        long otherPartitionCount = observed.contents().damagedPartitions().size() - 1L;
+        long damagedCount = Math.max(1, observed.getStatistics().damagedBlobCount() - otherPartitionCount);
+        return Math.max(0, blobCount - damagedCount);
+    }
+}

@@ -1,0 +1,151 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
+import io.epochstore.ledger.view.ClusterView;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes that each hold 10 blobs of each of the 128 partitions. */
+class CopyCountTest {
+    private final CoordinatorFixture fixture = new CoordinatorFixture(3, 3);
+    private final FakeNode node = fixture.nodes.get("node-1");
+
+    @Test
+    void fullNodeIsACopyOnlyOfTheBlobsThatItHolds() {
+        node.freeBytes = 0;
+        node.maxBlobCount = 10;
+        fixture.blobsPerPartition = 15;
+        fixture.runSeconds(3);
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 640L, 1280L);
+
+        fixture.killNodes("node-2");
+
+        assertThat(listBlobCounts()).containsExactly(0L, 640L, 1280L, 0L);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(1);
+    }
+
+    @Test
+    void nodeThatHasSpaceAgainIsNoCopyUntilItHasCaughtUp() {
+        node.freeBytes = 0;
+        node.maxBlobCount = 10;
+        node.canSync = false;
+        fixture.blobsPerPartition = 15;
+        fixture.runSeconds(10);
+
+        node.freeBytes = 1 << 30;
+        fixture.runSeconds(3);
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 640L, 1280L);
+
+        node.maxBlobCount = 15;
+        node.canSync = true;
+        fixture.runSeconds(3);
+        assertThat(fixture.listCheckCodes()).isEmpty();
+    }
+
+    @Test
+    void memberThatLacksBlobsWithoutKnowingItIsNoCopyOfThem() {
+        node.maxBlobCount = 10;
+        fixture.blobsPerPartition = 11;
+
+        fixture.runSeconds(10);
+
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 128L, 1280L);
+        assertThat(fixture.listCheckCodes()).containsExactly("REDUCED_REDUNDANCY");
+    }
+
+    @Test
+    void damagedAndMissingCopiesDoNotCount() {
+        node.damagedPartitions = List.of(1, 2);
+        fixture.nodes.get("node-2").laggingPartitions = List.of(3);
+
+        fixture.runSeconds(1);
+
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 3L, 1277L);
+        assertThat(fixture.describeCluster().redundancy().get(2).partitionCount())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void countsStayAtThreeUnderLoadAndThroughMoves() {
+        fixture.loop.scheduleRepeating(50_000_000, () -> fixture.blobsPerPartition++);
+        fixture.submitOperation(OperationType.ADD, false, fixture.startNodes(3));
+
+        for (int step = 0; step < 300; step++) {
+            if (step == 150) {
+                fixture.submitOperation(OperationType.DRAIN, false, "node-1");
+            }
+            fixture.runSeconds(0.1);
+            assertThat(listBlobCounts()).startsWith(0L, 0L, 0L);
+            assertThat(fixture.listCheckCodes()).isEmpty();
+        }
+    }
+
+    @Test
+    void blobsThatAreDeclaredLostAreNoLongerCounted() {
+        node.maxBlobCount = 10;
+        fixture.blobsPerPartition = 15;
+        fixture.runSeconds(3);
+        fixture.killNodes("node-2", "node-3");
+        assertThat(listBlobCounts()).containsExactly(640L, 1280L, 0L, 0L);
+
+        fixture.blobsPerPartition = 10;
+        fixture.submitOperation(OperationType.ADD, false, fixture.startNodes(2));
+        fixture.submitOperation(OperationType.DECLARE_LOSS, false, "node-2", "node-3");
+        fixture.runSeconds(15);
+
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 0L, 1280L);
+        assertThat(fixture.describeCluster().blobCount()).isEqualTo(1280);
+    }
+
+    @Test
+    void noCopyIsLiveOnceAllNodesHaveStopped() {
+        fixture.nodes.values().forEach(peer -> peer.setRunning(false));
+
+        fixture.runSeconds(20);
+
+        assertThat(listBlobCounts()).containsExactly(1280L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void drainedNodeCountsAndIsNotSafeToStopOnceItsSuccessorsAreGone() {
+        fixture.runOperation(OperationType.ADD, fixture.startNodes(1));
+        fixture.runSeconds(3);
+        fixture.runOperation(OperationType.DRAIN, "node-2");
+        assertThat(fixture.describeNode("node-2").safeToStop()).isTrue();
+
+        fixture.killNodes("node-1", "node-3", "node-4");
+
+        assertThat(fixture.describeNode("node-2").safeToStop()).isFalse();
+        assertThat(listBlobCounts()).containsExactly(0L, 1280L, 0L, 0L);
+    }
+
+    @Test
+    void peerWithDamageOrLagDoesNotMakeANodeSafeToStop() {
+        FakeNode peer = fixture.nodes.get("node-2");
+        fixture.runOperation(OperationType.MAINTENANCE, "node-1");
+
+        peer.damagedPartitions = List.of(7);
+        fixture.runSeconds(1);
+        assertThat(fixture.describeNode("node-1").safeToStop()).isFalse();
+
+        peer.damagedPartitions = List.of();
+        peer.laggingPartitions = IntStream.range(0, 5).boxed().toList();
+        fixture.runSeconds(1);
+        assertThat(fixture.describeNode("node-1").safeToStop()).isFalse();
+
+        peer.laggingPartitions = List.of();
+        fixture.runSeconds(1);
+        assertThat(fixture.describeNode("node-1").safeToStop()).isTrue();
+    }
+
+    /** Returns the numbers of blobs with 0, 1, 2 and 3 live copies. */
+    private List<Long> listBlobCounts() {
+        return fixture.describeCluster().redundancy().stream()
+                .map(ClusterView.Redundancy::blobCount)
+                .toList();
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.Assignment;
+import io.epochstore.ledger.LedgerFixture;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One node of six fills its whole capacity, and so keeps its share of the homes. */
+class FullnessTest {
+    private final CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
+    private final CoordinatorFixture.FakeNode node = fixture.nodes.get("node-1");
+
+    @BeforeEach
+    void fillNode() {
+        node.usedBytes = LedgerFixture.CAPACITY_BYTES;
+        node.freeBytes = 0;
+    }
+
+    @Test
+    void fullMemberHasASubstituteUntilOnePercentIsFree() {
+        List<List<Integer>> expectedMembers = listMembers();
+
+        fixture.runSeconds(3);
+        assertThat(listMembers()).noneMatch(ids -> ids.contains(node.registration.nodeId()));
+        assertThat(fixture.describeNode("node-1").full()).isTrue();
+        assertThat(fixture.getCheck("NODE_FULL").message()).contains(" 0 partitions save new blobs with only 2 copies");
+
+        node.freeBytes = LedgerFixture.CAPACITY_BYTES / 200;
+        fixture.runSeconds(10);
+        assertThat(fixture.describeNode("node-1").full()).isTrue();
+
+        node.freeBytes = LedgerFixture.CAPACITY_BYTES / 50;
+        fixture.runSeconds(4);
+        assertThat(listMembers()).isEqualTo(expectedMembers);
+        assertThat(fixture.getState().map().assignments()).allMatch(Assignment::isSettled);
+    }
+
+    @Test
+    void nodeThatIsFullInOneHeartbeatMakesNoEpoch() {
+        long expectedEpoch = fixture.getState().getEpoch();
+
+        fixture.runSeconds(0.5);
+        node.freeBytes = 1;
+        fixture.runSeconds(5);
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(expectedEpoch);
+    }
+
+    private List<List<Integer>> listMembers() {
+        return fixture.getState().map().assignments().stream()
+                .map(assignment -> assignment.current().listNodeIds())
+                .toList();
+    }
+}

@@ -1,0 +1,26 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.ledger.LedgerFixture;
+import io.epochstore.testkit.Scheduler;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatTableTest {
+    @Test
+    void onlyThePresentIncarnationAdoptsAnEpoch() {
+        LedgerFixture fixture = LedgerFixture.createCluster(3, 3);
+        HeartbeatTable table = new HeartbeatTable(new Scheduler(1).createLoop());
+        LedgerRequest.Heartbeat heartbeat = fixture.observeCluster().getNode(1).lastHeartbeat();
+        table.adoptMap(fixture.getMap());
+        table.recordHeartbeat(heartbeat);
+        assertThat(table.observeCluster().collectAdoptedEpochs()).containsEntry(1, heartbeat.epoch());
+
+        fixture.restartNode("node-1");
+        table.adoptMap(fixture.getMap());
+        table.recordHeartbeat(heartbeat);
+
+        assertThat(table.observeCluster().collectAdoptedEpochs()).isEmpty();
+    }
+}

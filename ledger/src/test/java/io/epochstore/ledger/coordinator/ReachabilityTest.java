@@ -1,0 +1,92 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.map.NodeHealth;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nodes whose heartbeats and gossip work, while their RPC ports may not. */
+class ReachabilityTest {
+    private final CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
+    private final CoordinatorFixture.FakeNode node = fixture.nodes.get("node-1");
+    private final long initialEpoch = fixture.getState().getEpoch();
+
+    @Test
+    void nodeWithABlockedPortIsDownUntilItCanBeReached() {
+        node.isPortOpen = false;
+
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.DOWN, 15);
+        assertThat(fixture.getCheck("NODE_UNREACHABLE").nodes()).containsExactly("node-1");
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+        assertThat(fixture.describeNode("node-1").reachable()).isFalse();
+
+        fixture.restartNode("node-1");
+        assertThat(fixture.scheduler.runUntil(
+                        () -> fixture.getHealth("node-1") == NodeHealth.UP, Duration.ofSeconds(60)))
+                .isFalse();
+
+        node.isPortOpen = true;
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.UP, 6);
+    }
+
+    @Test
+    void blockedRelaysDoNotIncriminateTheOtherNodes() {
+        List<String> blockedNames = List.of("node-1", "node-2", "node-3", "node-4");
+        blockedNames.forEach(name -> fixture.nodes.get(name).isPortOpen = false);
+
+        fixture.runSeconds(30);
+
+        assertThat(fixture.getState().recentHistory().stream()
+                        .filter(entry -> entry.type().equals("down"))
+                        .flatMap(entry -> entry.nodes().stream()))
+                .containsExactlyInAnyOrderElementsOf(blockedNames);
+    }
+
+    @Test
+    void portThatIsBlockedForLessThanTheTimeoutMakesNoEpoch() {
+        for (int count = 0; count < 20; count++) {
+            node.isPortOpen = false;
+            fixture.runSeconds(6);
+            node.isPortOpen = true;
+            fixture.runSeconds(4.3);
+        }
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+    }
+
+    @Test
+    void nodeThatOnlyTheMemberCannotReachStaysHealthy() {
+        fixture.canConnect = peer -> !peer.profile.rack().equals("rack-0");
+
+        for (int second = 0; second < 60; second++) {
+            fixture.runSeconds(1);
+            assertThat(fixture.listCheckCodes()).isEmpty();
+        }
+    }
+
+    @Test
+    void memberThatReachesNoNodeReportsItAndMakesNoEpoch() {
+        fixture.canConnect = _ -> false;
+
+        fixture.runSeconds(60);
+
+        assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
+        assertThat(fixture.getCheck("NODE_UNREACHABLE").nodes()).hasSize(6);
+
+        fixture.canConnect = _ -> true;
+        fixture.runSeconds(7);
+        assertThat(fixture.listCheckCodes()).isEmpty();
+    }
+
+    @Test
+    void memberSendsAtMostHundredPingsASecond() {
+        fixture.startNodes(500);
+        fixture.sentRequestCount = 0;
+
+        fixture.runSeconds(5);
+
+        assertThat(fixture.sentRequestCount).isBetween(400, 500);
+    }
+}
