@@ -2,6 +2,7 @@ package io.epochstore.node;
 
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.UUID;
 
@@ -11,7 +12,8 @@ import java.util.UUID;
  * @param ledgerSeeds RPC addresses of ledger members; the node learns the others from them
  * @param cacheBytes the heap that the cache of hot blobs may take
  */
-public record NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes) {
+public record NodeConfig(
+        UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes, ProcessVersion version) {
     private static final long MAX_CACHE_BYTES = 32 << 20;
 
     /** The caches of all nodes of a JVM take at most this part of its heap. */
@@ -19,6 +21,10 @@ public record NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> led
 
     public NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds) {
         this(clusterId, profile, ledgerSeeds, MAX_CACHE_BYTES);
+    }
+
+    public NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes) {
+        this(clusterId, profile, ledgerSeeds, cacheBytes, ProcessVersion.CURRENT);
     }
 
     /** Returns the cache size of each of the {@code jvmNodeCount} nodes that share a heap. */

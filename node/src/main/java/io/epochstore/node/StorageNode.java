@@ -1,6 +1,5 @@
 package io.epochstore.node;
 
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -18,27 +17,26 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.RequestHandler;
 import io.epochstore.core.runtime.Transport;
 import io.epochstore.core.settings.Setting;
+import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.node.membership.ControlHandler;
 import io.epochstore.node.membership.HeartbeatSender;
+import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LedgerDirectory;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
+import io.epochstore.node.membership.MapAnnouncer;
 import io.epochstore.node.membership.MapWatcher;
 import io.epochstore.node.membership.Registrar;
 import io.epochstore.node.membership.ViewPersister;
+import io.epochstore.node.replica.ExistenceHandler;
 import io.epochstore.node.replica.ReadHandler;
 import io.epochstore.node.replica.RetryMeter;
 import io.epochstore.node.replica.TrafficMeter;
 import io.epochstore.node.replica.UploadRegistry;
+import io.epochstore.node.replica.WriteAcknowledger;
 import io.epochstore.node.replica.WriteForwarder;
 import io.epochstore.node.replica.WriteHandler;
-import io.epochstore.node.sync.BlobFetcher;
-import io.epochstore.node.sync.DamageRepairer;
-import io.epochstore.node.sync.LogAnnouncer;
-import io.epochstore.node.sync.LogPuller;
-import io.epochstore.node.sync.LogServer;
-import io.epochstore.node.sync.NamedPartitions;
-import io.epochstore.node.sync.Releaser;
-import io.epochstore.node.sync.RepairThrottle;
+import io.epochstore.node.sync.SyncService;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.StoreStatus;
 import java.util.IntSummaryStatistics;
@@ -53,7 +51,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StorageNode implements RequestHandler {
     private static final long LATENCY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long MIN_DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private final NodeContext context;
     private final LocalView view;
@@ -66,18 +63,16 @@ public final class StorageNode implements RequestHandler {
     private final MapWatcher mapWatcher;
     private final MajorityCheck majorityCheck;
     private final HeartbeatSender heartbeats;
+    private final LeaseKeeper lease;
+    private final MapAnnouncer mapAnnouncer;
 
     private final UploadRegistry uploads;
+    private final ControlHandler controlHandler;
     private final ReadHandler readHandler;
+    private final ExistenceHandler existenceHandler;
     private final WriteHandler writeHandler;
-
     private final WriteForwarder forwarder;
-    private final RepairThrottle throttle;
-    private final BlobFetcher fetcher;
-    private final LogServer logServer;
-    private final LogAnnouncer announcer;
-    private final LogPuller puller;
-    private final Releaser releaser;
+    private final SyncService sync;
 
     private Consumer<String> fatalErrorHandler = message -> {
         throw new IllegalStateException(message);
@@ -88,32 +83,35 @@ public final class StorageNode implements RequestHandler {
     public StorageNode(NodeConfig config, EventLoop loop, Transport transport, BlobStore store, Suspicion suspicion) {
         view = new LocalView(loop);
         context = new NodeContext(loop, transport, store, view, suspicion);
-        var namedPartitions = new NamedPartitions();
+        view.addListener(map -> applyClusterVersion(map, config.version()));
         view.addListener(this::applyMapToStore);
-        view.addListener(map -> namedPartitions.update(view));
 
         var directory = new LedgerDirectory(config.ledgerSeeds());
-        persister = new ViewPersister(context, directory);
+        persister = new ViewPersister(context, directory, config.version());
         mapWatcher = new MapWatcher(context, directory);
         majorityCheck = new MajorityCheck(context, directory, mapWatcher);
-        registrar =
-                new Registrar(context, config, directory, majorityCheck, message -> fatalErrorHandler.accept(message));
+        lease = new LeaseKeeper(context, majorityCheck);
+        mapAnnouncer = new MapAnnouncer(context, config.profile().endpoint(), majorityCheck);
         heartbeats = new HeartbeatSender(context, directory, mapWatcher, majorityCheck, new HeartbeatSource());
         view.addListener(map -> heartbeats.sendSoon());
 
-        throttle = new RepairThrottle(loop, view);
         uploads = new UploadRegistry(context);
-        readHandler = new ReadHandler(context, config.cacheBytes(), readMeter, throttle::recordClientLatency);
-        retryMeter = new RetryMeter(loop);
-        writeHandler = new WriteHandler(
-                context, majorityCheck, uploads, writeMeter, retryMeter, throttle::recordClientLatency);
+        sync = new SyncService(context, uploads::isReceiving, heartbeats::sendSoon);
+        registrar = new Registrar(
+                context,
+                config,
+                directory,
+                majorityCheck,
+                _ -> stopNode("the data directory belongs to a retired node; erase it to join as a new node"),
+                this::stopNode);
 
+        controlHandler = new ControlHandler(context, registrar);
+        readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
+        existenceHandler = new ExistenceHandler(context, lease);
+        retryMeter = new RetryMeter(loop);
+        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, writeMeter, sync::recordClientLatency);
+        writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);
-        fetcher = new BlobFetcher(context, throttle, uploads::isReceiving);
-        logServer = new LogServer(context, namedPartitions);
-        announcer = new LogAnnouncer(context, namedPartitions);
-        puller = new LogPuller(context, namedPartitions, fetcher, heartbeats::sendSoon);
-        releaser = new Releaser(context, fetcher);
     }
 
     /** Registers with the ledger and starts the background work. The store has been recovered. */
@@ -122,10 +120,11 @@ public final class StorageNode implements RequestHandler {
         mapWatcher.start();
         registrar.start();
         majorityCheck.refresh();
+        lease.start();
+        mapAnnouncer.start();
+        existenceHandler.start();
         uploads.start();
-        announcer.start();
-        releaser.start();
-        new DamageRepairer(context, fetcher).start();
+        sync.start();
         context.loop().scheduleRepeating(LATENCY_WINDOW_NANOS, () -> {
             readMeter.closeWindow();
             writeMeter.closeWindow();
@@ -138,7 +137,7 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.ReadInline read -> readHandler.handleReadInline(read, responder);
             case BlobRequest.Put put -> writeHandler.handlePut(put, responder);
             case BlobRequest.Read read -> readHandler.handleRead(read, responder);
-            case BlobRequest.CheckDigests check -> readHandler.handleCheckDigests(check, responder);
+            case BlobRequest.CheckDigests check -> existenceHandler.handleCheckDigests(check, responder);
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);
             case BlobRequest.Forward forward ->
@@ -146,22 +145,17 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.GetFreshEpoch _ ->
                 majorityCheck.readFreshEpoch(epoch ->
                         responder.accept(epoch == 0 ? majorityCheck.createFailure() : new Response.FreshEpoch(epoch)));
-            case SyncRequest.PullLogs pull -> logServer.handlePull(pull, responder);
-            case SyncRequest.FetchBlobs fetch -> logServer.handleFetch(fetch, responder);
-            case SyncRequest.ConfirmHeld confirm -> releaser.handleConfirm(confirm, responder);
-            case SyncRequest.AnnounceLogs announcement -> {
-                puller.handleAnnouncement(announcement);
-                responder.accept(Response.DONE);
-            }
+            case SyncRequest syncRequest -> sync.handleRequest(syncRequest, responder);
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
-            case Request.PingPeer(int nodeId) -> pingPeer(nodeId, responder);
-case Request.Ping _ -> responder.accept(answerPing());
-            case Request.GetInventory _ -> responder.accept(createInventory());
+            case Request.Ping _ -> responder.accept(controlHandler.answerPing());
+            case Request.PingPeer ping -> controlHandler.pingPeer(ping.nodeId(), responder);
+            case Request.GetInventory _ -> responder.accept(controlHandler.createInventory());
+            case Request.RaiseMark raise -> controlHandler.raiseMark(raise.mark(), responder);
             case Request.AnnounceMap(long epoch, Endpoint source) -> {
                 mapWatcher.observeEpoch(epoch, source);
                 responder.accept(Response.DONE);
             }
-            case LedgerRequest _, Request.MemberCall _, Request.RaiseMark _ ->
+            case LedgerRequest _, Request.MemberCall _ ->
                 responder.accept(view.createFailure(
                         ErrorCode.WRONG_TARGET, "this process is a storage node, not a ledger member"));
         }
@@ -188,20 +182,18 @@ case Request.Ping _ -> responder.accept(answerPing());
     }
 
     public boolean isDiskHealthy() {
-        StoreStatus status = context.store().getStatus();
-        return !status.hasFailed()
-                && status.stallNanos() < Math.max(MIN_DISK_STALL_NANOS, view.getSetting(Setting.DOWN_TIMEOUT) / 2);
+        return controlHandler.isDiskHealthy();
     }
 
     public NodeStatistics getStatistics() {
         StoreStatus status = context.store().getStatus();
-        IntSummaryStatistics backfill = puller.summarizeBackfill();
+        IntSummaryStatistics backfill = sync.summarizeBackfill();
         return new NodeStatistics(
                 status.blobCount(),
                 status.usedBytes(),
                 status.freeBytes(),
                 status.damagedBlobCount(),
-                fetcher.getMovedBytes(),
+                sync.getMovedBytes(),
                 (int) backfill.getCount(),
                 Math.min(backfill.getMin(), ReplicaSet.SIZE),
                 readMeter.getRequestCount(),
@@ -213,27 +205,17 @@ case Request.Ping _ -> responder.accept(answerPing());
                 TimeUnit.NANOSECONDS.toMicros(retryMeter.getRetryNanos()));
     }
 
-    private Response answerPing() {
-        if (!view.isRegistered()) {
-            return view.createLagFailure(0);
-        }
-        return isDiskHealthy()
-                ? new Response.Pong(view.getReportedEpoch(), view.getSelf().incarnation())
-                : view.createFailure(ErrorCode.UNAVAILABLE, "the node's disk is stalled or has failed");
+    private void stopNode(String cause) {
+        fatalErrorHandler.accept(cause);
     }
 
-    private void pingPeer(int nodeId, Consumer<Response> responder) {
-     ClusterMap map = view.findMap(); NodeInfo peer = map == null ? null : map.findNode(nodeId);
-     if (peer == null) { responder.accept(view.createFailure(ErrorCode.UNAVAILABLE, "nodeId=" + nodeId + " is not in this node's map")); return; }
-     context.transport().sendRequest(peer.endpoint(), Lane.INTERACTIVE, new Request.Ping(), Request.PingPeer.PING_TIMEOUT_NANOS,
-         response -> responder.accept(new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null))); }
-
-private Response createInventory() {
-        List<Integer> partitions = context.store().listPartitionUsage().stream()
-                .filter(usage -> usage.blobCount() > 0)
-                .map(PartitionUsage::partition)
-                .toList();
-        return new Response.Inventory(view.getReportedEpoch(), context.store().getStoreId(), partitions);
+    private void applyClusterVersion(ClusterMap map, ProcessVersion version) {
+        if (map.clusterVersion() > version.maxVersion()) {
+            stopNode("the cluster has committed version %d, but this node runs %s"
+                    .formatted(map.clusterVersion(), version));
+        } else {
+            context.store().setClusterVersion(map.clusterVersion());
+        }
     }
 
     private void applyMapToStore(ClusterMap map) {
@@ -242,7 +224,6 @@ private Response createInventory() {
         if (view.isRegistered() && view.getSelf().incarnation() != activeIncarnation) {
             activeIncarnation = view.getSelf().incarnation();
             context.store().activate(activeIncarnation, map.partitionBits());
-            fetcher.resetMovedBytes();
         }
     }
 
@@ -256,18 +237,18 @@ private Response createInventory() {
                     view.getReportedEpoch(),
                     isDiskHealthy(),
                     context.suspicion().listSuspectedNodeIds(),
-                    puller.listReports(),
+                    sync.listReports(),
                     getStatistics(),
                     partitionUsage,
-                    fetcher.listUnavailableDigests(),
+                    sync.listUnavailableDigests(),
                     List.of(),
-                    List.of(),
+                    context.store().listDamagedPartitions(),
                     List.of());
         }
 
         @Override
         public void setRepairBudget(long bytesPerSecond) {
-            throttle.setBudget(bytesPerSecond);
+            sync.setRepairBudget(bytesPerSecond);
         }
     }
 }

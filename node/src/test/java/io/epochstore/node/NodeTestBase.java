@@ -34,21 +34,30 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Four real nodes under a scripted ledger. Nodes 0, 1 and 2 start as the replicas of every blob. */
-abstract class NodeTestBase {
-    static final byte[] CONTENT = "frame-0001".getBytes(UTF_8);
-    static final Digest DIGEST = Digest.compute(CONTENT);
-    static final Duration TIMEOUT = Duration.ofSeconds(20);
+public abstract class NodeTestBase {
+    protected static final byte[] CONTENT = "frame-0001".getBytes(UTF_8);
+    protected static final Digest DIGEST = Digest.compute(CONTENT);
+    protected static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-    final Scheduler scheduler = new Scheduler(1);
-    final SimulatedNetwork network = new SimulatedNetwork(scheduler);
-    final ScriptedLedger ledger = new ScriptedLedger(scheduler, network);
-    final Transport client = network.attach(new Endpoint("client", "client", 0), scheduler.createLoop());
-    final List<BlobStore> stores = new ArrayList<>();
-    final List<StorageNode> nodes = new ArrayList<>();
-    long firstEpoch;
+    protected final Scheduler scheduler = new Scheduler(1);
+    protected final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    protected final ScriptedLedger ledger = new ScriptedLedger(scheduler, network);
+    protected final Transport client = network.attach(new Endpoint("client", "client", 0), scheduler.createLoop());
+    protected final List<BlobStore> stores = new ArrayList<>();
+    protected final List<StorageNode> nodes = new ArrayList<>();
+    protected final List<SimulatedDisk> disks = new ArrayList<>();
+    protected final List<SimulatedLoop> loops = new ArrayList<>();
+
+    /** The messages of the processes that have stopped by themselves. */
+    protected final List<String> exitMessages = new ArrayList<>();
+
+    protected long firstEpoch;
+    protected Duration diskLatency = Duration.ZERO;
+
+    protected record TestProcess(SimulatedLoop loop, BlobStore store, StorageNode node) {}
 
     @BeforeEach
-    void startCluster() throws IOException {
+    protected void startCluster() throws IOException {
         for (int nodeId = 0; nodeId < 4; nodeId++) {
             startNode(nodeId);
         }
@@ -58,29 +67,55 @@ abstract class NodeTestBase {
                 new ReplicaSet(0, 1, 2, firstEpoch, 0, 0), List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
     }
 
-    void startNode(int nodeId) throws IOException {
-        Endpoint endpoint = getEndpoint(nodeId);
+    /** Starts the next node, on an empty disk. */
+    protected void startNode(int nodeId) throws IOException {
+        disks.add(new SimulatedDisk(scheduler.splitRandom()));
+        TestProcess process = startProcess(getEndpoint(nodeId), disks.get(nodeId));
+        loops.add(process.loop());
+        stores.add(process.store());
+        nodes.add(process.node());
+    }
+
+    protected void stopNode(int nodeId) {
+        loops.get(nodeId).kill();
+        disks.get(nodeId).killProcess();
+    }
+
+    /** Kills the node if it runs, and starts it on the same disk. */
+    protected void restartNode(int nodeId) throws IOException {
+        stopNode(nodeId);
+        TestProcess process = startProcess(getEndpoint(nodeId), disks.get(nodeId));
+        loops.set(nodeId, process.loop());
+        stores.set(nodeId, process.store());
+        nodes.set(nodeId, process.node());
+    }
+
+    /** Starts a process, whose node ID is the port of {@code endpoint}. */
+    protected TestProcess startProcess(Endpoint endpoint, SimulatedDisk disk) throws IOException {
         SimulatedLoop loop = scheduler.createLoop();
         SimulatedTransport transport = network.attach(endpoint, loop);
         BlobStore store = SegmentStore.open(
-                new SimulatedDisk(scheduler.splitRandom()),
+                disk,
                 loop,
-                StoreExecutors.of(loop),
+                StoreExecutors.of(task -> loop.schedule(diskLatency.toNanos(), task)),
                 StoreOptions.createTiny(ScriptedLedger.CLUSTER_ID, endpoint.name()));
-        var profile = new NodeProfile(endpoint, "http://node", "rack-" + nodeId, endpoint.name(), 1 << 30);
+        var profile = new NodeProfile(endpoint, "http://node", "rack-" + endpoint.port(), endpoint.name(), 1 << 30);
         var node = new StorageNode(
                 new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
                 loop,
                 transport,
                 store,
                 Suspicion.NONE);
+        node.setFatalErrorHandler(message -> {
+            exitMessages.add(message);
+            loop.kill();
+        });
         transport.setRequestHandler(node);
         loop.execute(node::start);
-        stores.add(store);
-        nodes.add(node);
+        return new TestProcess(loop, store, node);
     }
 
-    long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
+    protected long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
         long epoch = ledger.getEpoch() + 1;
         publish(new Assignment(
                 new ReplicaSet(3, 1, 2, epoch, 0, 0),
@@ -91,39 +126,48 @@ abstract class NodeTestBase {
         return epoch;
     }
 
-    void publish(Assignment assignment) {
+    protected void publish(Assignment assignment) {
         ledger.publishAssignment(assignment);
         scheduler.runFor(Duration.ofSeconds(1));
     }
 
-    List<SyncedEpoch> listSynced(int... nodeIds) {
+    protected List<SyncedEpoch> listSynced(int... nodeIds) {
         return Arrays.stream(nodeIds)
                 .mapToObj(nodeId -> new SyncedEpoch(nodeId, firstEpoch))
                 .toList();
     }
 
-    boolean holds(int nodeId, Digest digest) {
+    protected boolean holds(int nodeId, Digest digest) {
         return stores.get(nodeId).getCopyState(digest) == CopyState.DURABLE;
     }
 
-    Response call(int nodeId, Request request) {
+    /** Returns the list to which the response is added when it arrives. */
+    protected List<Response> sendRequest(int nodeId, Request request) {
         List<Response> responses = new ArrayList<>();
         client.sendRequest(getEndpoint(nodeId), Lane.INTERACTIVE, request, TIMEOUT.toNanos(), responses::add);
+        return responses;
+    }
+
+    protected Response call(int nodeId, Request request) {
+        return awaitResponse(sendRequest(nodeId, request));
+    }
+
+    protected Response awaitResponse(List<Response> responses) {
         waitUntil(() -> !responses.isEmpty());
         return responses.getFirst();
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    protected void waitUntil(BooleanSupplier condition) {
         assertThat(scheduler.runUntil(condition, TIMEOUT))
                 .as("condition met within %s", TIMEOUT)
                 .isTrue();
     }
 
-    static Endpoint getEndpoint(int nodeId) {
+    protected static Endpoint getEndpoint(int nodeId) {
         return new Endpoint("node-" + nodeId, "node", nodeId);
     }
 
-    static void assertFailure(Response response, ErrorCode expectedCode) {
+    protected static void assertFailure(Response response, ErrorCode expectedCode) {
         assertThat(response)
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));

@@ -19,20 +19,25 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Three ledger members that admit every node, and otherwise publish only the placements that a test dictates. */
-final class ScriptedLedger {
-    static final UUID CLUSTER_ID = new UUID(1, 1);
-    static final List<Endpoint> MEMBERS = IntStream.range(0, 3)
+public final class ScriptedLedger {
+    public static final UUID CLUSTER_ID = new UUID(1, 1);
+    public static final List<Endpoint> MEMBERS = IntStream.range(0, 3)
             .mapToObj(index -> new Endpoint("ledger-" + index, "ledger", index))
             .toList();
 
-    final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
+    public final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
+    public final Set<UUID> retiredStoreIds = new HashSet<>();
+    final List<Register> registrations = new ArrayList<>();
 
     /** How far each member's log is ahead of what it has applied. */
     long unappliedEntryCount;
@@ -53,17 +58,28 @@ final class ScriptedLedger {
         }
     }
 
-    long getEpoch() {
+    public long getEpoch() {
         return history.getEpoch();
     }
 
+    public ClusterMap getMap() {
+        return history.findMap();
+    }
+
+    public void publishNode(NodeInfo node) {
+        publish(List.of(node), List.of());
+    }
+
     /** Gives both partitions this assignment in the next epoch. */
-    void publishAssignment(Assignment assignment) {
+    public void publishAssignment(Assignment assignment) {
         publish(List.of(), List.of(new MapDelta.Change(0, assignment), new MapDelta.Change(1, assignment)));
     }
 
     private void publish(List<NodeInfo> nodes, List<MapDelta.Change> changes) {
-        var delta = new MapDelta(getEpoch() + 1, nodes, List.of(), changes, null, null, 0);
+        publishDelta(new MapDelta(getEpoch() + 1, nodes, List.of(), changes, null, null, 0));
+    }
+
+    public void publishDelta(MapDelta delta) {
         history.adoptNext(delta.applyTo(history.findMap()), delta);
     }
 
@@ -72,7 +88,7 @@ final class ScriptedLedger {
         boolean isLeader = member.equals(MEMBERS.getFirst());
         return switch (request) {
             case GetMap getMap -> history.createUpdate(getMap.afterEpoch());
-            case ProbeMajority _ ->
+            case ProbeMajority probe ->
                 new Response.ProbeAck(
                         member.name(),
                         new LedgerMembership(1, MEMBERS, List.of()),
@@ -80,29 +96,41 @@ final class ScriptedLedger {
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
                         probeSpacingMicros,
-                        0);
+                        findLossEpoch(probe.nodeId()));
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
                 yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);
             }
-            case Register register
-            when isLeader -> {
-                int nodeId = register.profile().endpoint().port();
-                long incarnation = getEpoch() + 1;
-                publish(
-                        List.of(new NodeInfo(
+            case Register register when isLeader -> registerNode(register);
+            default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");
+        };
+    }
+
+    private long findLossEpoch(int nodeId) {
+        NodeInfo node = getMap().findNode(nodeId);
+        return node == null ? 0 : node.lossEpoch();
+    }
+
+    private Response registerNode(Register request) {
+        registrations.add(request);
+        if (retiredStoreIds.contains(request.storeId())) {
+            return new Response.Failure(ErrorCode.RETIRED, getEpoch(), "retired");
+        }
+        int nodeId = request.profile().endpoint().port();
+        long incarnation = getEpoch() + 1;
+        NodeInfo old = getMap().findNode(nodeId);
+        publishNode(
+                old != null && old.storeId().equals(request.storeId())
+                        ? old.withIncarnation(request.profile(), old.storeId(), incarnation, old.storeIncarnation())
+                        : new NodeInfo(
                                 nodeId,
-                                register.profile(),
-                                register.storeId(),
+                                request.profile(),
+                                request.storeId(),
                                 incarnation,
                                 incarnation,
                                 NodeState.ACTIVE,
                                 NodeHealth.UP,
-                                0)),
-                        List.of());
-                yield new Response.Registered(register.startId(), nodeId, incarnation, 0);
-            }
-            default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");
-        };
+                                0));
+        return new Response.Registered(request.startId(), nodeId, incarnation, old == null ? 0 : old.incarnation());
     }
 }

@@ -148,9 +148,16 @@ class StorageNodeTest extends NodeTestBase {
         call(0, new GetFreshEpoch());
         scheduler.runFor(Duration.ofSeconds(1));
         ledger.probeCount = 0;
+        scheduler.runFor(Duration.ofSeconds(1));
+        int renewalProbeCount = ledger.probeCount;
+        assertThat(renewalProbeCount)
+                .as("2 renewals with 2 probes for each node")
+                .isEqualTo(4 * nodes.size());
+
+        ledger.probeCount = 0;
         assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
         scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(ledger.probeCount).isEqualTo(2);
+        assertThat(ledger.probeCount).isEqualTo(renewalProbeCount + 2);
 
         // The rotation includes the silent member in two of three checks.
         network.isolate(ScriptedLedger.MEMBERS.getLast());
@@ -186,6 +193,8 @@ class StorageNodeTest extends NodeTestBase {
 
     @Test
     void fetchesABlobThatAClientWasAskedForOnlyAfterADelay() {
+        // Logs are checked at each full second and announced within the next, which is at most 1.5 s after this moment.
+        scheduler.runFor(Duration.ofMillis(2500).minusNanos(scheduler.readNanos()));
         byte[] content = new byte[Limits.MAX_INLINE_BYTES + 1];
         Digest digest = Digest.compute(content);
         assertFailure(call(1, new Commit(firstEpoch, digest, 0)), ErrorCode.CONTENT_NEEDED);

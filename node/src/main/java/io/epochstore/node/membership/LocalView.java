@@ -42,6 +42,7 @@ public final class LocalView {
 
     private int nodeId;
     private long incarnation;
+    private boolean isRetired;
 
     /** This node's entry in the map, while the map names the incarnation that this process registered. */
     private @Nullable NodeInfo self;
@@ -83,6 +84,20 @@ public final class LocalView {
         return self != null;
     }
 
+    /** Whether the data directory is retired. The node then only serves its blobs and hands them over (P10). */
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    void markRetired() {
+        isRetired = true;
+    }
+
+    /** Returns the ID of the latest registration, also of a superseded one, or 0. */
+    int getNodeId() {
+        return nodeId;
+    }
+
     public NodeInfo getSelf() {
         return Objects.requireNonNull(self, "the node is not registered");
     }
@@ -111,8 +126,11 @@ public final class LocalView {
         return new Response.Failure(code, getReportedEpoch(), message);
     }
 
-    /** Returns the refusal of a request for which {@link #isAtLeast} does not hold. */
+    /** Returns the refusal of a request for which {@link #isAtLeast} or {@link #mayAnswerAbsent} does not hold. */
     public Response.Failure createLagFailure(long requestEpoch) {
+        if (isRetired) {
+            return createFailure(ErrorCode.UNAVAILABLE, "the node is retired");
+        }
         return createFailure(
                 ErrorCode.UNAVAILABLE,
                 isRegistered()
@@ -128,6 +146,11 @@ public final class LocalView {
     /** Whether the node is registered and at {@code epoch} or later. */
     public boolean isAtLeast(long epoch) {
         return self != null && history.getEpoch() >= epoch;
+    }
+
+    /** Whether the lack of a copy is evidence for a reader at {@code epoch} (P6). */
+    public boolean mayAnswerAbsent(long epoch) {
+        return isAtLeast(epoch) && !isRetired;
     }
 
     /**
@@ -180,10 +203,11 @@ public final class LocalView {
         ClusterMap map = getMap();
         NodeInfo entry = incarnation == 0 ? null : map.findNode(nodeId);
         // The ledger removes a retired node from the map in the end; such a process only follows the epochs.
-        boolean isRemovedAfterRetirement = entry == null && self != null && self.state() == NodeState.RETIRED;
+        boolean isRemovedAfterRetirement = entry == null && self != null && isRetired;
         if (!isRemovedAfterRetirement) {
             self = entry != null && entry.incarnation() == incarnation ? entry : null;
         }
+        isRetired |= self != null && self.state() == NodeState.RETIRED;
         listeners.forEach(listener -> listener.accept(map));
         releaseWaiters();
     }

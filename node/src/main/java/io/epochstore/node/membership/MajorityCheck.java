@@ -1,24 +1,19 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.ProbeAck;
 import io.epochstore.core.runtime.BatchPacer;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.ProbedMembers.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +30,6 @@ public final class MajorityCheck {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_WAITERS = 65_536;
-    private static final ProbeMajority PROBE = new ProbeMajority(0);
 
     /** Told whether the majority answered in time. */
     public interface Callback {
@@ -44,24 +38,13 @@ public final class MajorityCheck {
 
     private record WriteWaiter(long sequence, long arrivalNanos, Callback callback) {}
 
-    private record EpochWaiter(long sequence, long arrivalNanos, LongConsumer callback) {}
-
-    private static final class Member {
-        long sentSequence;
-        long ackedSequence;
-        boolean isBusy;
-
-        @Nullable
-        ProbeAck lastAck;
-    }
-
     private final NodeContext context;
     private final LedgerDirectory directory;
     private final MapWatcher mapWatcher;
-    private final Map<Endpoint, Member> members = new LinkedHashMap<>();
+    private final ProbedMembers members;
     private final Deque<WriteWaiter> writeWaiters = new ArrayDeque<>();
-    private final Deque<EpochWaiter> epochWaiters = new ArrayDeque<>();
-
+    private final EpochReads clientReads;
+    private final EpochReads backgroundReads;
     private final BatchPacer pacer;
 
     /** The writes that have arrived since the last probe. */
@@ -76,17 +59,18 @@ public final class MajorityCheck {
     private boolean isExpiryScheduled;
     private boolean isCutOff;
 
-    private long leaseNanos;
-    private boolean hasLease;
-    private long leaseStartNanos;
+    private ProbeMajority probe = new ProbeMajority(0);
+    private long minWriteEpoch;
 
     public MajorityCheck(NodeContext context, LedgerDirectory directory, MapWatcher mapWatcher) {
         this.context = context;
         this.directory = directory;
         this.mapWatcher = mapWatcher;
+        this.members = new ProbedMembers(directory);
+        this.clientReads = new EpochReads(members);
+        this.backgroundReads = new EpochReads(members);
         this.pacer = new BatchPacer(context.loop(), this::sendProbes);
         this.nextSendNanos = context.loop().readNanos();
-        context.view().addListener(map -> leaseNanos = map.settings().getValue(Setting.LEASE_TIME));
     }
 
     /** Whether the latest check failed. A node that is cut off stores nothing, and keeps probing. */
@@ -99,32 +83,40 @@ public final class MajorityCheck {
                 .createFailure(ErrorCode.NO_QUORUM, "the node cannot reach a majority of the ledger's members");
     }
 
-    public void awaitMajority(Callback callback) {
-        long nowNanos = context.loop().readNanos();
-        if (hasLease && nowNanos - leaseStartNanos < leaseNanos) {
-            if (nowNanos - leaseStartNanos > leaseNanos / 2) {
-                refresh();
-            }
-            callback.complete(true);
-        } else if (isCutOff || writeWaiters.size() >= MAX_WAITERS) {
+    /** Returns the lowest epoch in which the node may still acknowledge a write, by all answers so far. */
+    public long getMinWriteEpoch() {
+        return minWriteEpoch;
+    }
+
+    public void awaitMajority(long arrivalNanos, Callback callback) {
+        if (isCutOff || writeWaiters.size() >= MAX_WAITERS) {
             callback.complete(false);
         } else {
             unprobedWriteCount++;
-            writeWaiters.addLast(new WriteWaiter(requestProbe(), nowNanos, callback));
+            writeWaiters.addLast(new WriteWaiter(requestProbe(), arrivalNanos, callback));
         }
     }
 
     /** Passes to {@code callback} an epoch that is at least every epoch committed before this call, or 0. */
     public void readFreshEpoch(LongConsumer callback) {
-        if (isCutOff || epochWaiters.size() >= MAX_WAITERS) {
+        startRead(clientReads, callback);
+    }
+
+    /** As {@link #readFreshEpoch}, but repeats its probe only a few times a second while a log entry is not applied. */
+    void readEpochInBackground(LongConsumer callback) {
+        startRead(backgroundReads, callback);
+    }
+
+    private void startRead(EpochReads reads, LongConsumer callback) {
+        if (isCutOff || reads.getCount() >= MAX_WAITERS) {
             callback.accept(0);
         } else {
-            epochWaiters.addLast(new EpochWaiter(requestProbe(), context.loop().readNanos(), callback));
+            reads.addRead(requestProbe(), context.loop().readNanos(), callback);
             scheduleSend();
         }
     }
 
-    /** Starts a check unless one is in progress, to learn the membership or to renew the lease. */
+    /** Starts a check unless one is in progress, to learn the membership and whether the node is cut off. */
     public void refresh() {
         if (writeWaiters.isEmpty()) {
             writeWaiters.addLast(new WriteWaiter(requestProbe(), context.loop().readNanos(), hasMajority -> {}));
@@ -141,9 +133,9 @@ public final class MajorityCheck {
         return requiredSequence;
     }
 
-    /** Writes also wait for a paced sync, so pacing their probes adds little latency. Reads of the epoch are not paced. */
+    /** Writes also wait for a paced sync, so pacing their probes adds little latency. Clients' reads are not paced. */
     private boolean isPaced() {
-        return epochWaiters.isEmpty() && !pacer.isDue(unprobedWriteCount);
+        return clientReads.isEmpty() && !pacer.isDue(unprobedWriteCount);
     }
 
     private void scheduleSend() {
@@ -162,7 +154,7 @@ public final class MajorityCheck {
     }
 
     private void sendProbes() {
-        if (writeWaiters.isEmpty() && epochWaiters.isEmpty()) {
+        if (!hasWaiters()) {
             return;
         }
         if (isPaced() || context.loop().readNanos() - nextSendNanos < 0) {
@@ -174,11 +166,11 @@ public final class MajorityCheck {
         nextMemberIndex++;
         for (int offset = 0; offset < endpoints.size(); offset++) {
             Endpoint endpoint = endpoints.get(Math.floorMod(nextMemberIndex + offset, endpoints.size()));
-            Member member = members.computeIfAbsent(endpoint, key -> new Member());
+            Member member = members.getMember(endpoint);
             if (member.isBusy || member.sentSequence >= requiredSequence) {
                 continue;
             }
-            if (!isCutOff && isMajority(probed -> probed.sentSequence == sequence)) {
+            if (!isCutOff && members.isMajority(probed -> probed.sentSequence == sequence)) {
                 scheduleSend(); // Asks the other members if these have not answered by then.
                 return;
             }
@@ -195,11 +187,14 @@ public final class MajorityCheck {
             unprobedWriteCount = 0;
         }
         nextSendNanos = context.loop().readNanos() + spacingNanos;
+        if (probe.nodeId() != context.view().getNodeId()) {
+            probe = new ProbeMajority(context.view().getNodeId());
+        }
         context.transport()
                 .sendRequest(
                         endpoint,
                         Lane.INTERACTIVE,
-                        PROBE,
+                        probe,
                         TIMEOUT_NANOS / 2,
                         response -> handleResponse(endpoint, member, response));
     }
@@ -218,33 +213,20 @@ public final class MajorityCheck {
         // Until it has caught up, a process may have an empty or old disk, and so may not be a voter at all.
         if (ack.epoch() > 0 && ack.memberName().equals(endpoint.name())) {
             member.ackedSequence = member.sentSequence;
+            minWriteEpoch = Math.max(minWriteEpoch, ack.minWriteEpoch());
         }
         spacingNanos = TimeUnit.MICROSECONDS.toNanos(ack.minSpacingMicros());
         mapWatcher.observeEpoch(ack.epoch(), endpoint);
-        if (!ack.membership().equals(directory.getMembership())) {
-            updateMembership();
-        }
-        completeWriteWaiters();
-        completeEpochWaiters();
-        if (member.sentSequence < requiredSequence) {
+        if (!ack.membership().equals(directory.getMembership()) && members.updateMembership()) {
             scheduleSend();
         }
-    }
-
-    /**
-     * Follows the newest membership among the members' latest answers. A version can fall, because a configuration counts
-     * before it is committed. An outdated membership is safe: any majority of it includes a member that knows the next.
-     */
-    private void updateMembership() {
-        LedgerMembership newest = LedgerDirectory.UNKNOWN_MEMBERSHIP;
-        for (Member member : members.values()) {
-            if (member.lastAck != null && member.lastAck.membership().version() >= newest.version()) {
-                newest = member.lastAck.membership();
-            }
+        completeWriteWaiters();
+        backgroundReads.completeReads();
+        clientReads.completeReads();
+        if (!clientReads.isEmpty() && members.isAnswered(requiredSequence)) {
+            requestProbe(); // An entry is between append and apply.
         }
-        if (!newest.voters().isEmpty() && !newest.equals(directory.getMembership())) {
-            directory.setMembership(newest);
-            members.keySet().retainAll(directory.listMembers());
+        if (member.sentSequence < requiredSequence) {
             scheduleSend();
         }
     }
@@ -253,63 +235,25 @@ public final class MajorityCheck {
         long confirmedSequence = 0;
         while (!writeWaiters.isEmpty()) {
             WriteWaiter waiter = writeWaiters.getFirst();
-            if (waiter.sequence > confirmedSequence && !isMajority(member -> member.ackedSequence >= waiter.sequence)) {
+            if (waiter.sequence > confirmedSequence && !members.isAnswered(waiter.sequence)) {
                 return;
             }
             confirmedSequence = waiter.sequence;
             writeWaiters.removeFirst();
-            hasLease = true;
-            leaseStartNanos = waiter.arrivalNanos;
             setCutOff(false);
             waiter.callback.complete(true);
         }
     }
 
-    private void completeEpochWaiters() {
-        while (!epochWaiters.isEmpty()) {
-            long sequence = epochWaiters.getFirst().sequence;
-            long epoch = findFreshEpoch(sequence);
-            if (epoch == 0) {
-                if (isMajority(member -> member.ackedSequence >= requiredSequence)) {
-                    requestProbe(); // An entry is between append and apply.
-                }
-                return;
-            }
-            while (!epochWaiters.isEmpty() && epochWaiters.getFirst().sequence == sequence) {
-                epochWaiters.removeFirst().callback.accept(epoch);
-            }
-        }
-    }
-
-    /** Returns the epoch of a member that has applied everything in the logs of a majority, or 0. */
-    private long findFreshEpoch(long sequence) {
-        for (Member candidate : members.values()) {
-            ProbeAck applied = candidate.lastAck;
-            if (applied != null
-                    && applied.epoch() > 0
-                    && isMajority(member -> member.ackedSequence >= sequence
-                            && member.lastAck != null
-                            && member.lastAck.epoch() > 0
-                            && member.lastAck.lastLogIndex() <= applied.appliedIndex())) {
-                return applied.epoch();
-            }
-        }
-        return 0;
-    }
-
-    private boolean isMajority(Predicate<Member> condition) {
-        return directory.getMembership().isMajority(endpoint -> {
-            Member member = members.get(endpoint);
-            return member != null && condition.test(member);
-        });
+    private boolean hasWaiters() {
+        return !writeWaiters.isEmpty() || !clientReads.isEmpty() || !backgroundReads.isEmpty();
     }
 
     private void expireWaiters() {
         isExpiryScheduled = false;
         long oldestNanos = context.loop().readNanos() - TIMEOUT_NANOS;
-        while (!epochWaiters.isEmpty() && epochWaiters.getFirst().arrivalNanos - oldestNanos < 0) {
-            epochWaiters.removeFirst().callback.accept(0);
-        }
+        clientReads.expireReads(oldestNanos);
+        backgroundReads.expireReads(oldestNanos);
         while (!writeWaiters.isEmpty() && writeWaiters.getFirst().arrivalNanos - oldestNanos < 0) {
             setCutOff(true);
             writeWaiters.removeFirst().callback.complete(false);
@@ -317,7 +261,7 @@ public final class MajorityCheck {
         if (isCutOff) {
             refresh();
         }
-        if (!writeWaiters.isEmpty() || !epochWaiters.isEmpty()) {
+        if (hasWaiters()) {
             requestProbe();
         }
     }

@@ -1,9 +1,10 @@
 package io.epochstore.node.membership;
 
-import io.epochstore.core.codec.Codec;
-import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.NodeContext;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +17,26 @@ import org.slf4j.LoggerFactory;
  */
 public final class ViewPersister {
     private static final Logger LOG = LoggerFactory.getLogger(ViewPersister.class);
-    private static final byte FORMAT_VERSION = 1;
-    private static final Codec<StoredView> CODEC = Codecs.derive(StoredView.class);
+    private static final VersionedCodec<StoredView> CODEC = new VersionedCodec<>("stored map", StoredView.class);
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A larger map is written less often, which bounds the bytes per second. */
     private static final int PARTITIONS_PER_INTERVAL = 2048;
 
-    private record StoredView(int formatVersion, ClusterMap map, LedgerMembership membership) {}
+    private record StoredView(ClusterMap map, LedgerMembership membership) {}
 
     private final NodeContext context;
     private final LedgerDirectory directory;
+    private final ProcessVersion version;
 
     private @Nullable StoredView savedView;
     private long nextSaveNanos;
     private boolean isEncoding;
 
-    public ViewPersister(NodeContext context, LedgerDirectory directory) {
+    public ViewPersister(NodeContext context, LedgerDirectory directory, ProcessVersion version) {
         this.context = context;
         this.directory = directory;
+        this.version = version;
     }
 
     /** Adopts the stored view, and saves newer ones from now on. */
@@ -63,11 +65,13 @@ public final class ViewPersister {
     }
 
     private void restoreView(byte[] metadata) {
-        if (metadata[0] != FORMAT_VERSION) {
-            LOG.warn("ignoring the stored map: formatVersion={}, expected {}", metadata[0], FORMAT_VERSION);
+        StoredView view;
+        try {
+            view = CODEC.decode(metadata);
+        } catch (DecodeException e) {
+            LOG.warn("ignoring the stored map: {}", e.getMessage());
             return;
         }
-        StoredView view = CODEC.decode(metadata);
         savedView = view;
         directory.setMembership(view.membership);
         context.view().adoptStoredMap(view.map);
@@ -77,7 +81,10 @@ public final class ViewPersister {
         ClusterMap map = context.view().findMap();
         long nowNanos = context.loop().readNanos();
         boolean isDue = nowNanos - nextSaveNanos >= 0;
-        if (map == null || isEncoding || (!isDue && !isSaveUrgent(map))) {
+        if (map == null
+                || map.clusterVersion() > version.maxVersion()
+                || isEncoding
+                || (!isDue && !isSaveUrgent(map))) {
             return;
         }
         long intervalNanos = MIN_INTERVAL_NANOS * (map.assignments().size() / PARTITIONS_PER_INTERVAL);
@@ -88,11 +95,11 @@ public final class ViewPersister {
             nextSaveNanos = nowNanos + context.loop().getRandom().nextLong(intervalNanos + 1);
             return;
         }
-        StoredView view = new StoredView(FORMAT_VERSION, map, directory.getMembership());
+        StoredView view = new StoredView(map, directory.getMembership());
         savedView = view;
         nextSaveNanos = nowNanos + intervalNanos;
         isEncoding = true;
-        context.loop().offload(() -> CODEC.encode(view), bytes -> {
+        context.loop().offload(() -> CODEC.encode(view, map.clusterVersion()), bytes -> {
             isEncoding = false;
             context.store().saveMetadata(bytes);
             saveIfUrgent(context.view().getMap());

@@ -3,21 +3,17 @@ package io.epochstore.node.replica;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
-import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.store.CopyState;
 import io.epochstore.store.ReadResult;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -30,12 +26,15 @@ public final class ReadHandler {
     private static final int MAX_ATTEMPTS = 3;
 
     private final NodeContext context;
+    private final LeaseKeeper lease;
     private final HotBlobCache cache;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
 
-    public ReadHandler(NodeContext context, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
+    public ReadHandler(
+            NodeContext context, LeaseKeeper lease, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
         this.context = context;
+        this.lease = lease;
         this.cache = new HotBlobCache(
                 Math.clamp(cacheBytes / HotBlobCache.PAGE_BYTES, 2, Integer.MAX_VALUE),
                 context.store()::getRemovalCount,
@@ -65,33 +64,6 @@ public final class ReadHandler {
         }
         new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), false, responder)
                 .readCopy();
-    }
-
-    public void handleCheckDigests(CheckDigests request, Consumer<Response> responder) {
-        LocalView view = context.view();
-        if (request.digests().size() > Limits.MAX_MESSAGE_DIGESTS) {
-            responder.accept(view.createFailure(
-                    ErrorCode.TOO_LARGE,
-                    "digestCount=%d exceeds the limit of %d"
-                            .formatted(request.digests().size(), Limits.MAX_MESSAGE_DIGESTS)));
-            return;
-        }
-        view.awaitEpoch(request.epoch(), () -> {
-            boolean mayGiveEvidence = view.isAtLeast(request.epoch());
-            List<Holding> holdings = new ArrayList<>(request.digests().size());
-            for (Digest digest : request.digests()) {
-                holdings.add(
-                        switch (context.store().getCopyState(digest)) {
-                            case ABSENT -> mayGiveEvidence ? Holding.ABSENT : Holding.UNKNOWN;
-                            case DURABLE ->
-                                mayGiveEvidence && WriteHandler.isWritableReplica(view, digest)
-                                        ? Holding.ACKNOWLEDGED
-                                        : Holding.HELD;
-                            case PENDING, DAMAGED -> Holding.UNKNOWN;
-                        });
-            }
-            responder.accept(new Holdings(view.getReportedEpoch(), holdings, true));
-        });
     }
 
     private void recordRead(int byteCount, long latencyNanos) {
@@ -147,7 +119,7 @@ public final class ReadHandler {
                     responder.accept(new Content(context.view().getReportedEpoch(), size, payload));
                 }
                 case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
-                case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "failed its checksum");
+                case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "is corrupt or unreadable");
                 case ReadResult.Miss.OVERLOADED -> fail(ErrorCode.OVERLOADED, "was not read: the read queue is full");
             }
         }
@@ -157,8 +129,8 @@ public final class ReadHandler {
             if (state == CopyState.ABSENT) {
                 LocalView view = context.view();
                 responder.accept(
-                        view.isAtLeast(epoch)
-                                ? new Absent(view.getReportedEpoch(), true)
+                        view.mayAnswerAbsent(epoch)
+                                ? new Absent(view.getReportedEpoch(), lease.hasLease())
                                 : view.createLagFailure(epoch));
             } else if (attemptCount == MAX_ATTEMPTS) {
                 fail(ErrorCode.UNAVAILABLE, "is " + state);

@@ -9,41 +9,36 @@ import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.core.message.Response.Stored;
 import io.epochstore.node.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.store.CopyState;
 import io.epochstore.store.WriteResult;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replica's side of P3. The epoch check and the append run in one step of the event loop, which is the fence (P2).
- * The acknowledgment waits for the fsync and for the majority check (P9), which overlap.
+ * A duplicate is acknowledged only after its stored copy has been read.
  */
 public final class WriteHandler {
     private final NodeContext context;
     private final MajorityCheck majorityCheck;
     private final UploadRegistry uploads;
-    private final TrafficMeter meter;
+    private final WriteAcknowledger acknowledger;
     private final RetryMeter retryMeter;
-    private final LongConsumer latencyListener;
 
     public WriteHandler(
             NodeContext context,
             MajorityCheck majorityCheck,
             UploadRegistry uploads,
-            TrafficMeter meter,
-            RetryMeter retryMeter,
-            LongConsumer latencyListener) {
+            WriteAcknowledger acknowledger,
+            RetryMeter retryMeter) {
         this.context = context;
         this.majorityCheck = majorityCheck;
         this.uploads = uploads;
-        this.meter = meter;
+        this.acknowledger = acknowledger;
         this.retryMeter = retryMeter;
-        this.latencyListener = latencyListener;
     }
 
     /** Whether this node's durable copy of {@code digest} counts as an acknowledgment in the node's epoch. */
@@ -78,34 +73,52 @@ public final class WriteHandler {
         }
         admitWrite(request.epoch(), digest, responder, () -> {
             boolean isPresent = context.store().getCopyState(digest) == CopyState.DURABLE;
-            context.store()
-                    .appendBlob(
-                            digest,
-                            request.payload(),
-                            beginAcknowledgment(
-                                    request.epoch(), request.payload().getLength(), isPresent, responder));
+            Payload content = request.payload();
+            var acknowledgment =
+                    acknowledger.beginAcknowledgment(request.epoch(), content.getLength(), isPresent, responder);
+            context.store().appendBlob(digest, content, acknowledgment);
         });
     }
 
     public void handleCommit(Commit request, Consumer<Response> responder) {
         admitWrite(request.epoch(), request.digest(), responder, () -> {
             CopyState state = context.store().getCopyState(request.digest());
-            if (state == CopyState.DURABLE) {
-                uploads.abortUpload(request.uploadId());
-                beginAcknowledgment(request.epoch(), 0, true, responder).accept(WriteResult.OK);
-            } else if (state == CopyState.PENDING) {
+            if (state == CopyState.PENDING) {
                 context.store().awaitWrites(() -> handleCommit(request, responder));
+                return;
+            }
+            ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
+            if (upload != null) {
+                upload.commit(acknowledger.beginAcknowledgment(request.epoch(), upload.getSize(), false, responder));
+            } else if (state == CopyState.DURABLE
+                    && request.verifiedEpoch() < context.view().getSelf().incarnation()) {
+                context.store().verifyBlob(request.digest(), result -> commitStoredCopy(request, result, responder));
             } else {
-                ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
-                if (upload == null) {
-                    uploads.expectContent(request.digest());
-                    responder.accept(
-                            context.view().createFailure(ErrorCode.CONTENT_NEEDED, "no copy or staged upload"));
-                } else {
-                    upload.commit(beginAcknowledgment(request.epoch(), upload.getSize(), false, responder));
-                }
+                commitStoredCopy(request, state, responder);
             }
         });
+    }
+
+    /**
+     * Appends nothing, so the epoch is not checked again: the copy was listed when the commit was admitted, which is all
+     * that the fence needs. A second check would refuse every verification that lasts longer than an epoch.
+     */
+    private void commitStoredCopy(Commit request, CopyState state, Consumer<Response> responder) {
+        LocalView view = context.view();
+        switch (state) {
+            case DURABLE -> {
+                uploads.abortUpload(request.uploadId());
+                acknowledger
+                        .beginAcknowledgment(request.epoch(), 0, true, responder)
+                        .accept(WriteResult.OK);
+            }
+            case PENDING ->
+                responder.accept(view.createFailure(ErrorCode.OVERLOADED, "the node is too busy to verify its copy"));
+            case ABSENT, DAMAGED -> {
+                uploads.expectContent(request.digest());
+                responder.accept(view.createFailure(ErrorCode.CONTENT_NEEDED, "no intact copy or staged upload"));
+            }
+        }
     }
 
     public void handleStageChunk(StageChunk request, Consumer<Response> responder) {
@@ -153,52 +166,5 @@ public final class WriteHandler {
                             .formatted(view.getSelf().name(), digest, epoch));
         }
         return null;
-    }
-
-    private Acknowledgment beginAcknowledgment(
-            long epoch, long size, boolean wasPresent, Consumer<Response> responder) {
-        var acknowledgment = new Acknowledgment(new Stored(epoch, wasPresent), size, responder);
-        majorityCheck.awaitMajority(acknowledgment);
-        return acknowledgment;
-    }
-
-    /** Answers once both the store and the majority check have completed. */
-    private final class Acknowledgment implements Consumer<WriteResult>, MajorityCheck.Callback {
-        private final long size;
-        private final Consumer<Response> responder;
-        private final long startNanos = context.loop().readNanos();
-        private Response response;
-        private int pendingCount = 2;
-
-        Acknowledgment(Stored success, long size, Consumer<Response> responder) {
-            this.response = success;
-            this.size = size;
-            this.responder = responder;
-        }
-
-        @Override
-        public void accept(WriteResult result) {
-            if (result != WriteResult.OK) {
-                response = UploadRegistry.describeFailure(context.view(), result);
-            } else if (size <= Limits.MAX_INLINE_BYTES) {
-                latencyListener.accept(context.loop().readNanos() - startNanos);
-            }
-            countCompletion();
-        }
-
-        @Override
-        public void complete(boolean hasMajority) {
-            if (!hasMajority) {
-                response = majorityCheck.createFailure();
-            }
-            countCompletion();
-        }
-
-        private void countCompletion() {
-            if (--pendingCount == 0) {
-                meter.recordRequest(size, context.loop().readNanos() - startNanos);
-                responder.accept(response);
-            }
-        }
     }
 }

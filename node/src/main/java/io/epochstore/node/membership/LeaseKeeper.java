@@ -1,0 +1,80 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.map.EpochLease;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.node.NodeContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * P6: renews the node's {@link EpochLease}. No timer ends a lease: each use reads the clock, because after a pause a
+ * request can be served before any timer runs.
+ */
+public final class LeaseKeeper {
+    private record Renewal(long startNanos, long epoch) {}
+
+    private final NodeContext context;
+    private final MajorityCheck majorityCheck;
+
+    /** The completed reads whose epoch the node has not adopted yet, oldest first. */
+    private final Deque<Renewal> pendingRenewals = new ArrayDeque<>();
+
+    private long leaseStartNanos;
+    private long lastReadNanos;
+    private long writeLeaseNanos;
+
+    public LeaseKeeper(NodeContext context, MajorityCheck majorityCheck) {
+        this.context = context;
+        this.majorityCheck = majorityCheck;
+        leaseStartNanos = context.loop().readNanos() - EpochLease.DURATION_NANOS;
+        context.view().addListener(map -> {
+            writeLeaseNanos = Math.min(map.settings().getValue(Setting.LEASE_TIME), EpochLease.DURATION_NANOS);
+            applyRenewals();
+        });
+    }
+
+    /** Renews also before registration, so that the node serves with a lease from its first request. */
+    public void start() {
+        renewLease();
+        context.loop().scheduleRepeating(EpochLease.RENEWAL_INTERVAL_NANOS, this::renewLease);
+    }
+
+    public boolean hasLease() {
+        return context.view().isRegistered()
+                && context.loop().readNanos() - leaseStartNanos < EpochLease.DURATION_NANOS;
+    }
+
+    /**
+     * Returns whether {@code lease_time} lets a write skip its majority check (P9). That never outlasts the epoch lease,
+     * which is all that a declaration of loss waits for.
+     */
+    public boolean useWriteLease() {
+        if (writeLeaseNanos == 0) {
+            return false;
+        }
+        long nowNanos = context.loop().readNanos();
+        if (nowNanos - lastReadNanos > writeLeaseNanos / 2) {
+            renewLease();
+        }
+        return nowNanos - leaseStartNanos < writeLeaseNanos;
+    }
+
+    private void renewLease() {
+        long startNanos = context.loop().readNanos();
+        lastReadNanos = startNanos;
+        pendingRenewals.removeIf(renewal -> startNanos - renewal.startNanos >= EpochLease.DURATION_NANOS);
+        majorityCheck.readEpochInBackground(epoch -> {
+            if (epoch > 0) {
+                pendingRenewals.addLast(new Renewal(startNanos, epoch));
+                applyRenewals();
+            }
+        });
+    }
+
+    private void applyRenewals() {
+        long mapEpoch = context.view().getMapEpoch();
+        while (!pendingRenewals.isEmpty() && pendingRenewals.getFirst().epoch <= mapEpoch) {
+            leaseStartNanos = pendingRenewals.removeFirst().startNanos;
+        }
+    }
+}

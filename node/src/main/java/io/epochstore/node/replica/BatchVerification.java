@@ -1,0 +1,71 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.node.NodeContext;
+import io.epochstore.store.CopyState;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Reads the copies of one existence check, a few at a time. To answer within the client's timeout it skips large copies,
+ * and those that it does not reach in time. The client verifies those with a commit each.
+ */
+final class BatchVerification {
+    private static final int MAX_CONCURRENT_READS = 16;
+    private static final long TIME_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final NodeContext context;
+    private final Iterator<Digest> remainingDigests;
+    private final Consumer<Set<Digest>> callback;
+    private final long startNanos;
+    private final Set<Digest> intactDigests = new HashSet<>();
+    private int runningCount;
+
+    /** A read can complete before the store returns, which must not recurse for each digest. */
+    private boolean isStartingReads;
+
+    private BatchVerification(NodeContext context, List<Digest> digests, Consumer<Set<Digest>> callback) {
+        this.context = context;
+        this.remainingDigests = digests.iterator();
+        this.callback = callback;
+        this.startNanos = context.loop().readNanos();
+    }
+
+    /** Passes to {@code callback} those of {@code digests} whose copies were read and found intact. */
+    static void verifyCopies(NodeContext context, List<Digest> digests, Consumer<Set<Digest>> callback) {
+        new BatchVerification(context, digests, callback).startReads();
+    }
+
+    private void startReads() {
+        isStartingReads = true;
+        while (runningCount < MAX_CONCURRENT_READS
+                && remainingDigests.hasNext()
+                && context.loop().readNanos() - startNanos < TIME_LIMIT_NANOS) {
+            Digest digest = remainingDigests.next();
+            long size = context.store().getBlobSize(digest);
+            if (size >= 0 && size <= Limits.MAX_INLINE_BYTES) {
+                runningCount++;
+                context.store().verifyBlob(digest, state -> completeRead(digest, state));
+            }
+        }
+        isStartingReads = false;
+        if (runningCount == 0) {
+            callback.accept(intactDigests);
+        }
+    }
+
+    private void completeRead(Digest digest, CopyState state) {
+        runningCount--;
+        if (state == CopyState.DURABLE) {
+            intactDigests.add(digest);
+        }
+        if (!isStartingReads) {
+            startReads();
+        }
+    }
+}

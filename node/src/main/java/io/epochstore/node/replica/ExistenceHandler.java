@@ -1,0 +1,80 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LeaseKeeper;
+import io.epochstore.node.membership.LocalView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The replica's side of an existence check (P3, P6). */
+public final class ExistenceHandler {
+    private final NodeContext context;
+    private final LeaseKeeper lease;
+    private final LeasedCopies leasedCopies;
+
+    public ExistenceHandler(NodeContext context, LeaseKeeper lease) {
+        this.context = context;
+        this.lease = lease;
+        this.leasedCopies = new LeasedCopies(context, lease);
+    }
+
+    public void start() {
+        leasedCopies.start();
+    }
+
+    public void handleCheckDigests(CheckDigests request, Consumer<Response> responder) {
+        LocalView view = context.view();
+        if (request.digests().size() > Limits.MAX_MESSAGE_DIGESTS) {
+            responder.accept(view.createFailure(
+                    ErrorCode.TOO_LARGE,
+                    "digestCount=%d exceeds the limit of %d"
+                            .formatted(request.digests().size(), Limits.MAX_MESSAGE_DIGESTS)));
+            return;
+        }
+        view.awaitEpoch(request.epoch(), () -> {
+            if (request.shouldVerify()) {
+                BatchVerification.verifyCopies(
+                        context,
+                        request.digests(),
+                        intactDigests -> responder.accept(createHoldings(request, intactDigests::contains)));
+            } else {
+                responder.accept(createHoldings(request, _ -> true));
+            }
+        });
+    }
+
+    /** Reads the epoch, the lease and all states in one step, whatever changed during a verification. */
+    private Holdings createHoldings(CheckDigests request, Predicate<Digest> isIntact) {
+        LocalView view = context.view();
+        boolean mayAnswerAbsent = view.mayAnswerAbsent(request.epoch());
+        boolean hasLease = lease.hasLease();
+        List<Holding> holdings = new ArrayList<>(request.digests().size());
+        for (Digest digest : request.digests()) {
+            holdings.add(
+                    switch (context.store().getCopyState(digest)) {
+                        case ABSENT -> mayAnswerAbsent ? Holding.ABSENT : Holding.UNKNOWN;
+                        case DURABLE ->
+                            isIntact.test(digest) && mayAcknowledge(request.epoch(), digest, hasLease)
+                                    ? Holding.ACKNOWLEDGED
+                                    : Holding.HELD;
+                        case PENDING, DAMAGED -> Holding.UNKNOWN;
+                    });
+        }
+        return new Holdings(view.getReportedEpoch(), holdings, hasLease);
+    }
+
+    private boolean mayAcknowledge(long epoch, Digest digest, boolean hasLease) {
+        return context.view().isAtLeast(epoch)
+                && WriteHandler.isWritableReplica(context.view(), digest)
+                && (hasLease || leasedCopies.containsCopy(digest));
+    }
+}

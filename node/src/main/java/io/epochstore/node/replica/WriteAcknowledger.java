@@ -1,0 +1,118 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.EpochLease;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.LeaseKeeper;
+import io.epochstore.node.membership.MajorityCheck;
+import io.epochstore.store.WriteResult;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers an admitted write after its fsync and its majority check (P9), which overlap. */
+public final class WriteAcknowledger {
+    private final NodeContext context;
+    private final MajorityCheck majorityCheck;
+    private final LeaseKeeper lease;
+    private final TrafficMeter meter;
+    private final LongConsumer latencyListener;
+
+    public WriteAcknowledger(
+            NodeContext context,
+            MajorityCheck majorityCheck,
+            LeaseKeeper lease,
+            TrafficMeter meter,
+            LongConsumer latencyListener) {
+        this.context = context;
+        this.majorityCheck = majorityCheck;
+        this.lease = lease;
+        this.meter = meter;
+        this.latencyListener = latencyListener;
+    }
+
+    /** Starts the majority check, and returns the callback for the store's result. */
+    Consumer<WriteResult> beginAcknowledgment(long epoch, long size, boolean isPresent, Consumer<Response> responder) {
+        var acknowledgment = new Acknowledgment(epoch, size, isPresent, responder);
+        acknowledgment.checkMajority(acknowledgment.startNanos);
+        return acknowledgment;
+    }
+
+    private final class Acknowledgment implements Consumer<WriteResult>, MajorityCheck.Callback {
+        private final long epoch;
+        private final long size;
+        private final boolean wasPresent;
+        private final Consumer<Response> responder;
+        private final long startNanos = context.loop().readNanos();
+        private final long startRemovalCount = context.store().getRemovalCount();
+        private long checkStartNanos;
+        private @Nullable Failure failure;
+        private int pendingCount = 1;
+
+        Acknowledgment(long epoch, long size, boolean wasPresent, Consumer<Response> responder) {
+            this.epoch = epoch;
+            this.size = size;
+            this.wasPresent = wasPresent;
+            this.responder = responder;
+        }
+
+        void checkMajority(long nowNanos) {
+            checkStartNanos = nowNanos;
+            pendingCount++;
+            if (lease.useWriteLease()) {
+                complete(true);
+            } else {
+                majorityCheck.awaitMajority(nowNanos, this);
+            }
+        }
+
+        @Override
+        public void accept(WriteResult result) {
+            if (result != WriteResult.OK) {
+                failure = UploadRegistry.describeFailure(context.view(), result);
+            } else if (size <= Limits.MAX_INLINE_BYTES) {
+                latencyListener.accept(context.loop().readNanos() - startNanos);
+            }
+            countCompletion();
+        }
+
+        @Override
+        public void complete(boolean hasMajority) {
+            if (!hasMajority) {
+                failure = majorityCheck.createFailure();
+            }
+            countCompletion();
+        }
+
+        private void countCompletion() {
+            if (--pendingCount > 0) {
+                return;
+            }
+            long nowNanos = context.loop().readNanos();
+            if (failure == null && nowNanos - checkStartNanos >= EpochLease.DURATION_NANOS) {
+                // A pause or a stalled disk has lasted long enough for the node to be declared lost.
+                checkMajority(nowNanos);
+            } else {
+                meter.recordRequest(size, nowNanos - startNanos);
+                responder.accept(failure == null ? createResponse() : failure);
+            }
+        }
+
+        private Response createResponse() {
+            long minWriteEpoch = majorityCheck.getMinWriteEpoch();
+            if (epoch < minWriteEpoch) {
+                return context.view()
+                        .createFailure(
+                                ErrorCode.UNAVAILABLE,
+                                "the write has epoch=%d, and the node was considered lost at epoch=%d"
+                                        .formatted(epoch, minWriteEpoch));
+            }
+            // A copy that failed its verification was replaced, and counts as a removal. In doubt, the blob is new.
+            return new Stored(epoch, wasPresent && context.store().getRemovalCount() == startRemovalCount);
+        }
+    }
+}
