@@ -46,6 +46,10 @@ final class ActiveSegment {
             rollBack(file, position, e);
             throw e;
         }
+        if (file.isDeleted()) {
+            throw new IOException(
+                    "the active segment=%d was deleted, so its records are not durable".formatted(segment.id));
+        }
     }
 
     void recordDurableCopy(Copy copy) {

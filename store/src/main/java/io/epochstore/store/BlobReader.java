@@ -70,6 +70,12 @@ final class BlobReader {
         return content == null ? null : content.bytes();
     }
 
+    /** Returns whether reads of {@code copy} use the open handle of a deleted segment. */
+    boolean isSegmentDeleted(Copy copy) {
+        DiskFile file = handles.findFile(copy.segmentId());
+        return file != null && file.isDeleted();
+    }
+
     /** Reads a range within the blob, and at least one record. */
     void readOnPool(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
         if (queuedBytes >= context.options().maxQueuedBytes() || context.tasks().isClosing()) {

@@ -1,6 +1,7 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +36,6 @@ final class BlobVerifier {
     }
 
     private final StoreContext context;
-    private final SegmentHandles handles;
     private final LossDeclarations declarations;
     private final Deque<Request> queue = new ArrayDeque<>();
 
@@ -45,9 +45,8 @@ final class BlobVerifier {
     private int runningCount;
     private int callbackCount;
 
-    BlobVerifier(StoreContext context, SegmentHandles handles, LossDeclarations declarations) {
+    BlobVerifier(StoreContext context, LossDeclarations declarations) {
         this.context = context;
-        this.handles = handles;
         this.declarations = declarations;
     }
 
@@ -65,14 +64,11 @@ final class BlobVerifier {
         startReads();
     }
 
-    /** As {@link Verification#applyResult}, with its consequences outside the index. */
+    /** As {@link Verification#applyResult}, and exempts an intact copy from a declaration of its loss. */
     @Nullable
     CopyState applyResult(Verification verification) {
         CopyState state = verification.applyResult();
-        if (state == CopyState.DAMAGED) {
-            // If the segment is deleted, its handle must not confirm duplicates of the other blobs in it.
-            handles.evictSegment(verification.copy.segmentId());
-        } else if (state == CopyState.DURABLE) {
+        if (state == CopyState.DURABLE) {
             declarations.exemptCopy(verification.copy.digest());
         }
         return state;
@@ -98,29 +94,50 @@ final class BlobVerifier {
 
     private void startReads() {
         while (runningCount < MAX_RUNNING_COUNT && !queue.isEmpty()) {
-            Request request = queue.removeFirst();
             if (context.tasks().isClosing()) {
-                completeRequest(request, CopyState.PENDING);
+                completeRequest(queue.removeFirst(), CopyState.PENDING);
             } else {
-                readNextChunk(request);
+                readNextChunks(takeBatch());
             }
         }
     }
 
-    private void readNextChunk(Request request) {
+    /** Takes about one chunk's worth of requests, so that small blobs share a task. */
+    private List<Request> takeBatch() {
+        List<Request> batch = new ArrayList<>();
+        for (long byteCount = 0; byteCount < Limits.CHUNK_BYTES && !queue.isEmpty(); ) {
+            batch.add(queue.removeFirst());
+            byteCount += Verification.getChargeBytes(batch.getLast().copy);
+        }
+        return batch;
+    }
+
+    private void readNextChunks(List<Request> batch) {
+        List<Verification> verifications =
+                batch.stream().map(this::getOrCreateVerification).toList();
+        runningCount++;
+        context.tasks()
+                .submit(
+                        context.executors().read(),
+                        () -> Verification.verifyNextChunks(context.disk(), verifications),
+                        _ -> {
+                            for (int index = 0; index < batch.size(); index++) {
+                                if (verifications.get(index).isDone()) {
+                                    completeRequest(batch.get(index), applyResult(verifications.get(index)));
+                                } else {
+                                    queue.add(batch.get(index));
+                                }
+                            }
+                            runningCount--;
+                            startReads();
+                        });
+    }
+
+    private Verification getOrCreateVerification(Request request) {
         if (request.verification == null) {
             request.verification = new Verification(context, request.copy);
         }
-        runningCount++;
-        context.tasks().submit(context.executors().read(), request.verification::verifyNextChunk, verification -> {
-            runningCount--;
-            if (verification.isDone()) {
-                completeRequest(request, applyResult(verification));
-            } else {
-                queue.add(request);
-            }
-            startReads();
-        });
+        return request.verification;
     }
 
     /** Starts again if {@code state} is null, since the copy has moved. */

@@ -75,12 +75,13 @@ final class DuplicateFilter {
     private void completeAppend(Digest digest, Payload content, boolean isIntact, Consumer<WriteResult> callback) {
         Copy copy = context.index().findCopy(digest);
         if (copy != null && !context.index().isDamaged(copy)) {
-            if (isIntact) {
+            if (isIntact && !reader.isSegmentDeleted(copy)) {
                 declarations.exemptCopy(digest);
                 declarations.awaitExemptions(callback);
                 return;
             }
-            context.reportDamage(copy, 0, "it differs from the content of a duplicate write");
+            context.reportDamage(
+                    copy, 0, isIntact ? "the file is deleted" : "it differs from the content of a duplicate write");
         }
         storeCopy(digest, content, callback);
     }

@@ -44,6 +44,7 @@ final class Recovery {
     private final Disk disk;
     private final RecordFormat format;
     private final boolean hasCheckpoint;
+    private final CommitRange commitRange;
     private final SpaceAccount space;
     private final IndexBuilder builder;
     private final SegmentTable segments = new SegmentTable();
@@ -57,12 +58,12 @@ final class Recovery {
     /** A record with a lower sequence was durable, and so may have been acknowledged. */
     private final long durableSequenceLimit;
 
-    Recovery(Disk disk, StoreOptions options, Identity identity, @Nullable Checkpoint checkpoint) {
+    Recovery(Disk disk, StoreOptions options, Identity identity, @Nullable Checkpoint checkpoint) throws IOException {
         this.disk = disk;
         format = new RecordFormat(identity.secret());
         hasCheckpoint = checkpoint != null;
         space = new SpaceAccount(options);
-        CommitRange commitRange = CommitRange.load(disk);
+        commitRange = CommitRange.load(disk);
         // Without a checkpoint, a punched record cannot be told from a damaged one. All partitions are lost then.
         durableSequenceLimit = checkpoint == null ? 0 : Math.max(checkpoint.sequenceLimit(), commitRange.endSequence());
         builder = new IndexBuilder(
@@ -86,7 +87,8 @@ final class Recovery {
                 disk.deleteFile(name);
             }
         }
-        if (!hasCheckpoint && !(segmentIds.isEmpty() && blobFileNames.isEmpty())) {
+        boolean hasStoredBlobs = !segmentIds.isEmpty() || !blobFileNames.isEmpty() || commitRange.countSequences() > 0;
+        if (hasStoredBlobs && !hasCheckpoint) {
             builder.reportUnattributedLoss("data directory %s has no intact checkpoint".formatted(disk));
         }
         for (int segmentId : segmentIds) {

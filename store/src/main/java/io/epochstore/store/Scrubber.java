@@ -10,9 +10,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Verifies every copy against its SHA-256 digest, in the order of the digest logs, at a set rate. It sets and clears damage. */
 final class Scrubber {
-    /** A small blob costs a seek, so it is charged as this many bytes. */
-    private static final int MIN_CHARGE_BYTES = 16 << 10;
-
     private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -56,14 +53,15 @@ final class Scrubber {
         context.tasks()
                 .submit(
                         context.executors().background(),
-                        () -> verifyChunks(checks),
+                        () -> Verification.verifyNextChunks(context.disk(), checks),
                         verified -> completeStep(verified, startNanos));
     }
 
     private void completeStep(List<Verification> checks, long startNanos) {
         checks.stream().filter(Verification::isDone).forEach(verifier::applyResult);
-        long chargedBytes =
-                checks.stream().mapToLong(check -> getCharge(check.copy)).sum();
+        long chargedBytes = checks.stream()
+                .mapToLong(check -> Verification.getChargeBytes(check.copy))
+                .sum();
         long durationNanos = TimeUnit.SECONDS.toNanos(chargedBytes) / Math.max(1, bytesPerSecond);
         long delayNanos = Math.clamp(startNanos + durationNanos - context.loop().readNanos(), 0, MAX_DELAY_NANOS);
         List<Verification> unfinishedChecks =
@@ -86,7 +84,7 @@ final class Scrubber {
                 } else if (copy != null) {
                     checks.add(new Verification(context, copy));
                     lastSequence = copy.sequence();
-                    remainingBytes -= getCharge(copy);
+                    remainingBytes -= Verification.getChargeBytes(copy);
                 }
             }
             next = context.index().findPartitionFrom(partition + 1);
@@ -96,14 +94,5 @@ final class Scrubber {
             lastSequence = 0;
         }
         return checks;
-    }
-
-    private static List<Verification> verifyChunks(List<Verification> checks) {
-        checks.forEach(Verification::verifyNextChunk);
-        return checks;
-    }
-
-    private static long getCharge(Copy copy) {
-        return Math.clamp(copy.size(), MIN_CHARGE_BYTES, Limits.CHUNK_BYTES);
     }
 }

@@ -91,7 +91,7 @@ public final class SegmentStore implements BlobStore {
         checkpointSaver.setListener(commits::handleCheckpointResult);
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new SegmentHandles(context);
-        verifier = new BlobVerifier(context, handles, declarations);
+        verifier = new BlobVerifier(context, declarations);
         scrubber = new Scrubber(context, verifier, checkpoint == null ? 0 : checkpoint.scrubPartition());
         reader = new BlobReader(context, handles, verifier);
         duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);

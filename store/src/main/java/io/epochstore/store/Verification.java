@@ -1,13 +1,18 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.disk.DescriptorLimitException;
+import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * would hide that the file is deleted. Used by the loop or by one task at a time.
  */
 final class Verification {
+    /** A small blob costs a seek, so it is charged as this many bytes. */
+    private static final int MIN_CHARGE_BYTES = 16 << 10;
+
     final Copy copy;
 
     private final StoreContext context;
@@ -36,21 +44,28 @@ final class Verification {
         isRetryingChunk = chunkIndex > 0;
     }
 
+    /** Returns the cost of verifying one chunk of {@code copy}. */
+    static long getChargeBytes(Copy copy) {
+        return Math.clamp(copy.size(), MIN_CHARGE_BYTES, Limits.CHUNK_BYTES);
+    }
+
     boolean isDone() {
         return result != null;
     }
 
-    /** Blocks, and returns this. */
-    Verification verifyNextChunk() {
-        try (DiskFile file = context.disk().openFile(copy.getFileName())) {
-            acceptChunk(context.format().readChunk(file, copy, chunkIndex));
-        } catch (DescriptorLimitException e) {
-            result = CopyState.PENDING;
-        } catch (IOException e) {
-            cause = e.toString();
-            result = CopyState.DAMAGED;
-        }
-        return this;
+    /** Verifies the next chunk of each copy, opening each file once. Blocks, and returns {@code verifications}. */
+    static List<Verification> verifyNextChunks(Disk disk, List<Verification> verifications) {
+        verifications.stream()
+                .collect(Collectors.groupingBy(
+                        verification -> verification.copy.getFileName(), LinkedHashMap::new, Collectors.toList()))
+                .forEach((fileName, fileVerifications) -> {
+                    try (DiskFile file = disk.openFile(fileName)) {
+                        fileVerifications.forEach(verification -> verification.verifyNextChunk(file));
+                    } catch (IOException e) {
+                        fileVerifications.forEach(verification -> verification.recordFailure(e));
+                    }
+                });
+        return verifications;
     }
 
     /**
@@ -72,6 +87,19 @@ final class Verification {
             context.clearDamage(copy);
         }
         return Objects.requireNonNull(result);
+    }
+
+    private void verifyNextChunk(DiskFile file) {
+        try {
+            acceptChunk(context.format().readChunk(file, copy, chunkIndex));
+        } catch (IOException e) {
+            recordFailure(e);
+        }
+    }
+
+    private void recordFailure(IOException failure) {
+        cause = failure.toString();
+        result = failure instanceof DescriptorLimitException ? CopyState.PENDING : CopyState.DAMAGED;
     }
 
     private void acceptChunk(RecordFormat.@Nullable Content chunk) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  * Runs random operations and faults on a store, and compares it with a model after every restart.
  *
  * <p>Without damage: every acknowledged blob is readable at its original log position, a release is whole or absent, and
- * a cursor is behind durable blobs only. With damage, blobs may be lost, but no read returns wrong bytes, no cursor
+ * a cursor is behind durable blobs only. With damage, blobs may be lost, but recovery reports that, no read returns wrong bytes, no cursor
  * passes a blob that is not listed, and no old position hides a blob from a peer.
  */
 final class CrashModel {
@@ -161,19 +162,25 @@ final class CrashModel {
         fixture.disk.haltAfter(random.nextInt(8));
         fixture.scheduler.runUntil(fixture.disk::isHalted, Duration.ofMillis(random.nextLong(5_000)));
         fixture.disk.failNextSyncs(0);
+        boolean hasLostPower = false;
         do {
             if (random.nextBoolean()) {
                 fixture.disk.losePower();
+                hasLostPower = true;
             }
         } while (random.nextInt(3) == 0 && crashDuringRecovery());
         fixture.disk.killProcess();
         if (isDamageAllowed && random.nextBoolean()) {
             damageFile();
         }
+        boolean isCommitRangeCurrent =
+                !hasLostPower && CommitRange.load(fixture.disk).countSequences() > 0;
         fixture.reopen();
         if (!isDamageAllowed) {
             assertThat(fixture.store.listLostPartitions()).isEmpty();
             assertThat(fixture.store.listDamagedPartitions()).isEmpty();
+        } else if (isCommitRangeCurrent) {
+            checkLossesAreReported();
         }
         fixture.activateStore();
         checkRecoveredState();
@@ -204,6 +211,17 @@ final class CrashModel {
             fixture.disk.deleteFile(name);
         } else {
             fixture.truncateFile(name, random.nextLong(fixture.disk.getFileSize(name) + 1));
+        }
+    }
+
+    private void checkLossesAreReported() {
+        List<Integer> lostPartitions = fixture.store.listLostPartitions();
+        for (int partitionId = 0; partitionId < partitions.size(); partitionId++) {
+            Set<Digest> acknowledged = partitions.get(partitionId).acknowledged.keySet();
+            assertThat(lostPartitions.contains(partitionId)
+                            || fixture.listLog(partitionId, LogPosition.START).containsAll(acknowledged))
+                    .as("partition=%d lists every acknowledged blob, or is reported as lost", partitionId)
+                    .isTrue();
         }
     }
 

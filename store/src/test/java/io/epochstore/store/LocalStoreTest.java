@@ -9,7 +9,6 @@ import io.epochstore.store.format.RecordFormat;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store on a real disk, with real threads. */
 final class LocalStoreTest {
@@ -40,7 +40,7 @@ final class LocalStoreTest {
                 .mapToObj(index -> TestBlob.createRandom(random, random.nextInt(index % 100 == 0 ? 4 << 20 : 8000)))
                 .toList();
         try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
-            assertThat(writeBlobs(fixture, blobs)).containsOnly(WriteResult.OK);
+            assertThat(fixture.writeBlobs(blobs)).containsOnly(WriteResult.OK);
             assertThat(blobs).allMatch(blob -> isReadable(fixture, blob));
             fixture.loop.execute(() -> IntStream.of(0, 1, 2).forEach(fixture.store::releasePartition));
 
@@ -65,7 +65,7 @@ final class LocalStoreTest {
         TestBlob blob = TestBlob.createRandom(new SplittableRandom(1), size);
         int offset = size - Limits.CHUNK_BYTES;
         try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
-            assertThat(writeBlobs(fixture, List.of(blob))).containsOnly(WriteResult.OK);
+            assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
             assertThat(StoreFixture.takeBytes((ReadResult.Found) readChunk(fixture, blob, offset)))
                     .isEqualTo(Arrays.copyOfRange(blob.content(), offset, size));
             fixture.store.enableFileRanges();
@@ -88,6 +88,28 @@ final class LocalStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 200_000})
+    void duplicateWriteReplacesCopyThatChangedInThePageCache(int size) throws Exception {
+        TestBlob blob = TestBlob.createRandom(new SplittableRandom(1), size);
+        try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
+            fixture.store.enableFileRanges();
+            assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
+            assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
+            assertThat(fixture.store.getRemovalCount()).isZero();
+            try (RandomAccessFile file = new RandomAccessFile(findLargestFile(), "rw")) {
+                file.seek(RecordFormat.HEADER_BYTES);
+                file.write(~blob.content()[0]);
+            }
+
+            assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
+
+            CopyState state = fixture.awaitResult(callback -> fixture.store.verifyBlob(blob.digest(), callback));
+            assertThat(state).isEqualTo(CopyState.DURABLE);
+            assertThat(fixture.store.getRemovalCount()).isOne();
+        }
+    }
+
     private File findLargestFile() {
         return Collections.max(List.of(directory.toFile().listFiles()), Comparator.comparingLong(File::length));
     }
@@ -95,16 +117,6 @@ final class LocalStoreTest {
     private static ReadResult readChunk(RealStoreFixture fixture, TestBlob blob, int offset) {
         return fixture.awaitResult(
                 callback -> fixture.store.readBlob(blob.digest(), offset, Limits.CHUNK_BYTES, callback));
-    }
-
-    private static List<WriteResult> writeBlobs(RealStoreFixture fixture, List<TestBlob> blobs) {
-        List<WriteResult> results = new ArrayList<>();
-        return fixture.awaitResult(callback -> blobs.forEach(blob -> blob.submitTo(fixture.store, result -> {
-            results.add(result);
-            if (results.size() == blobs.size()) {
-                callback.accept(results);
-            }
-        })));
     }
 
     private static boolean isReadable(RealStoreFixture fixture, TestBlob blob) {

@@ -3,6 +3,8 @@ package io.epochstore.store;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,6 +30,17 @@ final class RealStoreFixture implements AutoCloseable {
                 .orTimeout(5, TimeUnit.MINUTES)
                 .join();
         return result.join();
+    }
+
+    /** Submits all blobs at once, and returns the results in the order of their completion. */
+    List<WriteResult> writeBlobs(List<TestBlob> blobs) {
+        List<WriteResult> results = new ArrayList<>();
+        return awaitResult(callback -> blobs.forEach(blob -> blob.submitTo(store, result -> {
+            results.add(result);
+            if (results.size() == blobs.size()) {
+                callback.accept(results);
+            }
+        })));
     }
 
     StoreStatus getStatus() {

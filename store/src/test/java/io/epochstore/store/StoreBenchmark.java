@@ -54,6 +54,7 @@ final class StoreBenchmark {
             case "bulk" -> measureBulkAppends();
             case "stream" -> measureStream();
             case "read" -> measureReads();
+            case "duplicate" -> measureDuplicates(Integer.parseInt(fields[1]));
             case "scale" -> measureScale(Integer.parseInt(fields[1]));
             case "reclaim" ->
                 measureReclamation(
@@ -143,6 +144,28 @@ final class StoreBenchmark {
             System.out.printf(
                     "uncached %.0f reads/s, %d device bytes per read%n",
                     coldReadCount / seconds, (readIoCounter("read_bytes") - startBytes) / coldReadCount);
+        }
+    }
+
+    private void measureDuplicates(int size) throws IOException {
+        SplittableRandom random = new SplittableRandom();
+        List<TestBlob> blobs = Stream.generate(() -> TestBlob.createRandom(random, size))
+                .limit(32 * CHUNK / Math.max(size, 16 << 10))
+                .toList();
+        try (RealStoreFixture fixture = openStore(OPTIONS)) {
+            double writesPerSecond = 0;
+            // The first round stores the blobs and warms up the code.
+            for (int round = 0; round < 2; round++) {
+                long startNanos = System.nanoTime();
+                long writeCount = 0;
+                for (; getSecondsSince(startNanos) < 2; writeCount += blobs.size()) {
+                    if (!fixture.writeBlobs(blobs).stream().allMatch(WriteResult.OK::equals)) {
+                        throw new IllegalStateException("a write of size=%d failed".formatted(size));
+                    }
+                }
+                writesPerSecond = writeCount / getSecondsSince(startNanos);
+            }
+            System.out.printf("%.2f us%n", 1e6 / writesPerSecond);
         }
     }
 

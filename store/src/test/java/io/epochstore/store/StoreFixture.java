@@ -106,6 +106,23 @@ final class StoreFixture {
         return awaitResult(callback -> store.readBlob(blob.digest(), offset, maxLength, callback));
     }
 
+    CopyState verifyBlob(TestBlob blob) {
+        return awaitResult(callback -> store.verifyBlob(blob.digest(), callback));
+    }
+
+    CopyState getCopyState(TestBlob blob) {
+        return store.getCopyState(blob.digest());
+    }
+
+    void corruptBlob(TestBlob blob, SimulatedDisk.RecordPart part) {
+        assertThat(disk.corruptBlob(blob.digest(), blob.content(), part)).isTrue();
+    }
+
+    /** Returns the files that have the blob's bytes. The store is not asked. */
+    List<String> listFilesWithBlob(TestBlob blob) {
+        return disk.listFilesWithBlob(blob.digest(), blob.content());
+    }
+
     /** Returns the content as an array, and releases the payload. */
     static byte[] takeBytes(ReadResult.Found found) {
         byte[] bytes = found.payload().toArray();

@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An open file of a {@link Disk}. Only {@link #tryReadCached} is safe on an event loop. */
+/** An open file of a {@link Disk}. Only {@link #tryReadCached} and {@link #isDeleted} are safe on an event loop. */
 public interface DiskFile extends Closeable {
     long getSize() throws IOException;
+
+    /** Returns whether the file is known to have no name anymore. It then stays usable, but only until it is closed. */
+    boolean isDeleted();
 
     /** Fills {@code parts} with consecutive bytes from {@code position}, or throws {@link java.io.EOFException}. */
     void read(long position, byte[]... parts) throws IOException;

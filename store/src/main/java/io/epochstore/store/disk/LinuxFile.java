@@ -30,6 +30,8 @@ final class LinuxFile implements DiskFile {
     private static final int FADV_DONTNEED = 4;
     private static final int FALLOC_PUNCH_HOLE_KEEP_SIZE = 0x2 | 0x1;
     private static final int AT_EMPTY_PATH = 0x1000;
+    private static final int STATX_NLINK = 0x4;
+    private static final int STATX_NLINK_OFFSET = 16;
     private static final int STATX_SIZE = 0x200;
     private static final int STATX_SIZE_OFFSET = 40;
 
@@ -119,13 +121,22 @@ final class LinuxFile implements DiskFile {
     @Override
     public long getSize() throws IOException {
         Scratch scratch = SCRATCH.get();
+        LibC.STATX.checkResult(loadStatus(scratch, STATX_SIZE), path);
+        return scratch.structure.get(ValueLayout.JAVA_LONG, STATX_SIZE_OFFSET);
+    }
+
+    @Override
+    public boolean isDeleted() {
+        Scratch scratch = SCRATCH.get();
+        return loadStatus(scratch, STATX_NLINK) == 0
+                && scratch.structure.get(ValueLayout.JAVA_INT, STATX_NLINK_OFFSET) == 0;
+    }
+
+    /** Puts the fields in {@code mask} into the scratch structure, and returns the result of {@code statx}. */
+    private int loadStatus(Scratch scratch, int mask) {
         MemorySegment emptyPath = scratch.getBuffer(1);
         emptyPath.set(ValueLayout.JAVA_BYTE, 0, (byte) 0);
-        LibC.STATX.checkResult(
-                LibC.STATX.call(
-                        descriptor, emptyPath.address(), AT_EMPTY_PATH, STATX_SIZE, scratch.structure.address()),
-                path);
-        return scratch.structure.get(ValueLayout.JAVA_LONG, STATX_SIZE_OFFSET);
+        return LibC.STATX.call(descriptor, emptyPath.address(), AT_EMPTY_PATH, mask, scratch.structure.address());
     }
 
     @Override

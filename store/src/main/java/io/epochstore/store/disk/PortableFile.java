@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -41,6 +42,11 @@ final class PortableFile implements DiskFile {
     @Override
     public long getSize() throws IOException {
         return channel.size();
+    }
+
+    @Override
+    public boolean isDeleted() {
+        return Files.notExists(path);
     }
 
     @Override

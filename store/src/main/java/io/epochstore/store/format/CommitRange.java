@@ -2,12 +2,14 @@ package io.epochstore.store.format;
 
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 
 /**
  * The latest consecutive sequences whose copies were all durable. It is written after a batch's fsync and before its
- * acknowledgments, and so tells a damaged record from a torn one. It is never synced: a power loss may leave an earlier
+ * acknowledgments, and so tells a damaged record from a torn one. Only recovery syncs it: a power loss may leave an earlier
  * range or none, which proves less but nothing false.
  *
  * @param startSequence inclusive
@@ -19,12 +21,13 @@ public record CommitRange(long startSequence, long endSequence) {
     private static final int CHECKED_BYTES = 2 * Long.BYTES;
     private static final int FILE_BYTES = CHECKED_BYTES + Integer.BYTES;
 
-    /** Returns the stored range, or {@link #EMPTY} if it is missing, torn or unreadable. */
-    public static CommitRange load(Disk disk) {
+    /** Returns the stored range, which is then durable, or {@link #EMPTY} if it is missing or torn. */
+    public static CommitRange load(Disk disk) throws IOException {
         byte[] bytes = new byte[FILE_BYTES];
         try (DiskFile file = disk.openFile(FileNames.COMMIT_RANGE)) {
+            file.sync();
             file.read(0, bytes);
-        } catch (IOException e) {
+        } catch (NoSuchFileException | EOFException e) {
             return EMPTY;
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);

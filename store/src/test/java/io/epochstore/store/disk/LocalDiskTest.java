@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.FileNames;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.NonWritableChannelException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +18,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,44 @@ final class LocalDiskTest {
             file.read(5, actualHeader);
             assertThat(actualHeader).isEqualTo(isPunched ? new byte[3] : header);
             assertThat(file.getSize()).isEqualTo(8);
+        }
+    }
+
+    @ParameterizedTest(name = "prefersNative={0}")
+    @ValueSource(booleans = {true, false})
+    void opensFileReadOnlyAndNoticesItsDeletion(boolean prefersNative) throws IOException {
+        try (LocalDisk disk = new LocalDisk(directory, prefersNative && LibC.isSupported())) {
+            Files.write(directory.resolve("data"), new byte[] {1});
+            try (DiskFile file = disk.openFile("data")) {
+                file.sync();
+                assertThatThrownBy(() -> file.write(0, new byte[] {2}))
+                        .isInstanceOfAny(IOException.class, NonWritableChannelException.class);
+                assertThat(file.isDeleted()).isFalse();
+
+                disk.deleteFile("data");
+
+                assertThat(file.isDeleted()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void keepsLockIdAndRecordButGivesACopyAnotherLockId() throws IOException {
+        Path original = directory.resolve("original");
+        String lockId;
+        try (LocalDisk disk = LocalDisk.open(original)) {
+            lockId = disk.getLockId();
+            disk.saveLockRecord(new byte[] {1, 2, 3});
+            disk.saveLockRecord(new byte[] {4});
+        }
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        Files.copy(original.resolve(FileNames.LOCK), copy.resolve(FileNames.LOCK));
+
+        try (LocalDisk disk = LocalDisk.open(original);
+                LocalDisk copiedDisk = LocalDisk.open(copy)) {
+            assertThat(disk.getLockId()).isEqualTo(lockId).isNotEqualTo(copiedDisk.getLockId());
+            assertThat(disk.loadLockRecord()).containsExactly(4);
         }
     }
 

@@ -341,6 +341,11 @@ public final class SimulatedDisk implements Disk {
         }
 
         @Override
+        public boolean isDeleted() {
+            return !inode.equals(files.get(name)) && !files.containsValue(inode);
+        }
+
+        @Override
         public void read(long position, byte[]... parts) throws IOException {
             if (hasReadFault(position, parts)) {
                 failingReadCount = Math.max(0, failingReadCount - 1);

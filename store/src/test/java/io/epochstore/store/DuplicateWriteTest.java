@@ -1,0 +1,96 @@
+package io.epochstore.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.LogPosition;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.testkit.disk.SimulatedDisk.RecordPart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write of a listed blob succeeds only if an intact copy is then on the disk. */
+final class DuplicateWriteTest {
+    private static final int LARGE_SIZE = 2 * Limits.CHUNK_BYTES + 1;
+
+    private final StoreFixture fixture = new StoreFixture(1, StoreFixture.TINY);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, Limits.CHUNK_BYTES, LARGE_SIZE})
+    void replacesSilentlyCorruptCopy(int size) {
+        for (RecordPart part : RecordPart.values()) {
+            TestBlob blob = fixture.storeBlob(size);
+            fixture.corruptBlob(blob, part);
+
+            assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+            fixture.restartAfterPowerLoss();
+
+            assertThat(fixture.isReadable(blob)).isTrue();
+            assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DURABLE);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, LARGE_SIZE})
+    void replacesCopyWhoseFileIsDeletedAfterARead(int size) throws IOException {
+        TestBlob blob = fixture.storeBlob(size);
+        assertThat(fixture.isReadable(blob)).isTrue();
+        fixture.disk.deleteFile(fixture.listFilesWithBlob(blob).getFirst());
+
+        assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+
+        assertThat(fixture.listFilesWithBlob(blob)).hasSize(1);
+    }
+
+    @Test
+    void acknowledgesNothingInDeletedActiveSegment() throws IOException {
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.disk.deleteFile(FileNames.formatSegment(1));
+
+        assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.DISK_ERROR);
+    }
+
+    @Test
+    void refusesDuplicateOfCorruptCopyOnFullDisk() {
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.corruptBlob(blob, RecordPart.CONTENT);
+        fixture.disk.setCapacityBytes(0);
+
+        assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.NO_SPACE);
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.DAMAGED);
+    }
+
+    @Test
+    void fenceWaitsForVerificationAndTheWriteThatFollowsIt() {
+        TestBlob blob = fixture.storeBlob(100);
+        LogPosition oldEnd = fixture.store.getLogEnd(blob.getPartition());
+        fixture.corruptBlob(blob, RecordPart.CONTENT);
+        List<WriteResult> results = new ArrayList<>();
+
+        blob.submitTo(fixture.store, results::add);
+        blob.submitTo(fixture.store, results::add);
+        List<WriteResult> resultsAtFence =
+                fixture.awaitResult(callback -> fixture.store.awaitWrites(() -> callback.accept(List.copyOf(results))));
+
+        assertThat(resultsAtFence).containsExactly(WriteResult.OK, WriteResult.OK);
+        assertThat(fixture.listLog(blob.getPartition(), oldEnd)).containsExactly(blob.digest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, Limits.CHUNK_BYTES})
+    void writesNothingForIntactCopy(int size) {
+        TestBlob blob = fixture.storeBlob(size);
+        fixture.runForSeconds(2);
+        long expectedBytes = fixture.disk.getWrittenBytes();
+
+        for (int count = 0; count < 10; count++) {
+            assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+        }
+
+        assertThat(fixture.disk.getWrittenBytes()).isEqualTo(expectedBytes);
+    }
+}
