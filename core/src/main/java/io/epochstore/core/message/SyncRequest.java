@@ -4,7 +4,9 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.runtime.Endpoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request of one storage node to another (P7, P10). */
 public sealed interface SyncRequest extends Request {
@@ -31,9 +33,26 @@ public sealed interface SyncRequest extends Request {
     record FetchBlobs(List<Digest> digests) implements SyncRequest {}
 
     /**
-     * Asks a current member to confirm that it holds these blobs, and to fetch from {@code holderId} those that it
-     * lacks (P10). Answered by {@link Response.Done} only if it holds all of them.
+     * Asks a current member to verify its copies of these blobs, and to fetch those that it lacks or that fail, from the
+     * holder first (P10). Answered by {@link Response.Done} only if it has read an intact copy of each from its disk, and by
+     * {@link Response.InProgress} if that takes long.
+     *
+     * @param isUrgent whether the verification must end soon even if clients keep the member busy
+     * @param retiredEndpoint the address of a retired holder, which replaces {@code holderId}; otherwise null
      */
     @Tag(23)
-    record ConfirmHeld(long epoch, int holderId, int partition, List<LogPage.Entry> entries) implements SyncRequest {}
+    record ConfirmHeld(
+            long epoch,
+            int holderId,
+            int partition,
+            List<LogPage.Entry> entries,
+            boolean isUrgent,
+            @Nullable Endpoint retiredEndpoint)
+            implements SyncRequest {
+        public static final int MAX_ENTRIES = 1024;
+
+        public ConfirmHeld(long epoch, int holderId, int partition, List<LogPage.Entry> entries) {
+            this(epoch, holderId, partition, entries, false, null);
+        }
+    }
 }

@@ -3,6 +3,7 @@ package io.epochstore.node.sync;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -13,12 +14,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,29 +28,35 @@ import org.jspecify.annotations.Nullable;
  * Copies blobs to this node from whichever peer has them. Several logs list the same blob, and it is fetched once.
  * Callers check the store afterwards: a fetch only tries.
  */
-public final class BlobFetcher {
+final class BlobFetcher {
     private static final int MAX_BATCH_BLOBS = 256;
     private static final int MAX_BATCH_BYTES = 256 << 10;
-    private static final int MAX_UNAVAILABLE_DIGESTS = 64;
-    private static final long UNAVAILABLE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** What transfers report to. */
     interface Observer {
         void recordStoredBytes(long byteCount);
 
-        void recordSourceFailure(int sourceId);
+        void recordSourceFailure(BlobSource source);
     }
 
     private final NodeContext context;
     private final TransferScheduler scheduler;
     private final Predicate<Digest> isReceiving;
     private final Map<Digest, Job> jobsByDigest = new HashMap<>();
-    private final Map<Digest, Long> unavailableSinceNanos = new LinkedHashMap<>();
+    private final CopyVerifier verifier;
+    private final UnavailableBlobs unavailableBlobs;
     private final SourcePenalties penalties;
     private long movedBytes;
 
-    public BlobFetcher(NodeContext context, RepairThrottle throttle, Predicate<Digest> isReceiving) {
+    BlobFetcher(
+            NodeContext context,
+            RepairThrottle throttle,
+            CopyVerifier verifier,
+            UnavailableBlobs unavailableBlobs,
+            Predicate<Digest> isReceiving) {
         this.context = context;
+        this.verifier = verifier;
+        this.unavailableBlobs = unavailableBlobs;
         this.scheduler = new TransferScheduler(context.loop(), throttle, this::countLiveCopies);
         this.isReceiving = isReceiving;
         this.penalties = new SourcePenalties(context.loop());
@@ -61,23 +67,12 @@ public final class BlobFetcher {
     }
 
     /** Returns the bytes fetched for backfill and repair. */
-    public long getMovedBytes() {
+    long getMovedBytes() {
         return movedBytes;
     }
 
-    public void resetMovedBytes() {
+    void resetMovedBytes() {
         movedBytes = 0;
-    }
-
-    /** Returns blobs that every reachable holder recently failed to supply. */
-    public List<Digest> listUnavailableDigests() {
-        long nowNanos = context.loop().readNanos();
-        unavailableSinceNanos
-                .entrySet()
-                .removeIf(entry -> nowNanos - entry.getValue() > UNAVAILABLE_EXPIRY_NANOS
-                        || !isLacking(entry.getKey())
-                        || isDeclaredLost(entry.getKey()));
-        return List.copyOf(unavailableSinceNanos.keySet());
     }
 
     /**
@@ -87,30 +82,25 @@ public final class BlobFetcher {
     List<LogPage.Entry> listLacking(List<LogPage.Entry> entries) {
         List<LogPage.Entry> lacking = new ArrayList<>();
         for (LogPage.Entry entry : entries) {
-            if (isLacking(entry.digest())) {
+            if (context.store().getCopyState(entry.digest()) != CopyState.DURABLE) {
                 lacking.add(entry);
             }
         }
         return lacking;
     }
 
-    private boolean isLacking(Digest digest) {
-        return context.store().getCopyState(digest) != CopyState.DURABLE;
-    }
-
-    private boolean isDeclaredLost(Digest digest) {
-        return context.view().getMap().lostDigests().stream()
-                .anyMatch(lost -> lost.digest().equals(digest));
-    }
-
     /**
      * Tries to store {@code entries} of one partition, and runs {@code callback} when no write of them is pending.
      *
-     * @param firstSourceId the node to ask before the others that the partition names
+     * @param firstSource the source to ask before the partition's named nodes and former holders, if any
      * @param isRepair whether the bytes count as moved, as opposed to third copies of new writes
      */
     void fetchBlobs(
-            int partition, List<LogPage.Entry> entries, int firstSourceId, boolean isRepair, Runnable callback) {
+            int partition,
+            List<LogPage.Entry> entries,
+            @Nullable BlobSource firstSource,
+            boolean isRepair,
+            Runnable callback) {
         var countdown = new Countdown(() -> context.store().awaitWrites(callback));
         Set<Job> jobs = new LinkedHashSet<>();
         Job batch = null;
@@ -122,7 +112,7 @@ public final class BlobFetcher {
                         || (entry.size() > Limits.MAX_INLINE_BYTES && isReceiving.test(entry.digest()))) {
                     continue;
                 }
-                job = batch != null && batch.hasRoomFor(entry) ? batch : new Job(partition, firstSourceId, isRepair);
+                job = batch != null && batch.hasRoomFor(entry) ? batch : new Job(partition, isRepair);
                 job.addEntry(entry);
                 batch = isLarge ? batch : job;
             }
@@ -131,8 +121,11 @@ public final class BlobFetcher {
         for (Job job : jobs) {
             countdown.increment();
             job.callbacks.add(countdown::decrement);
+            if (firstSource != null) {
+                job.preferredSources.add(firstSource);
+            }
             if (job.callbacks.size() == 1) {
-                job.tryNextSource();
+                job.start();
             }
         }
         countdown.decrement();
@@ -143,26 +136,25 @@ public final class BlobFetcher {
         return map.countLiveCopies(map.getAssignment(partition));
     }
 
-    private boolean isDoubtful(NodeInfo source) {
-        return source.health() != NodeHealth.UP
-                || context.suspicion().isSuspected(source.id())
-                || penalties.isPenalized(source.id());
+    private boolean isLikelyToFail(BlobSource source) {
+        return !source.isRetired()
+                && (!PeerHealth.isResponsive(context, source.nodeId()) || penalties.isPenalized(source.nodeId()));
     }
 
     /** A batch of small blobs, or one large blob, and the sources tried for it. */
     private final class Job implements Observer {
         final List<Runnable> callbacks = new ArrayList<>(2);
+        final Set<BlobSource> preferredSources = new LinkedHashSet<>();
         private final List<LogPage.Entry> entries = new ArrayList<>();
-        private final Set<Integer> triedSourceIds = new HashSet<>();
+        private final Set<BlobSource> triedSources = new HashSet<>();
         private final int partition;
-        private final int firstSourceId;
+        private final long startNanos = context.loop().readNanos();
         private final boolean isRepair;
         private long byteCount;
         private boolean hasInconclusiveSource;
 
-        Job(int partition, int firstSourceId, boolean isRepair) {
+        Job(int partition, boolean isRepair) {
             this.partition = partition;
-            this.firstSourceId = firstSourceId;
             this.isRepair = isRepair;
         }
 
@@ -182,25 +174,33 @@ public final class BlobFetcher {
         }
 
         @Override
-        public void recordSourceFailure(int sourceId) {
-            penalties.recordFailure(sourceId);
-            NodeInfo source = context.view().getMap().findNode(sourceId);
-            hasInconclusiveSource |= source != null && source.health() == NodeHealth.UP;
+        public void recordSourceFailure(BlobSource source) {
+            penalties.recordFailure(source.nodeId());
+            NodeInfo node = context.view().getMap().findNode(source.nodeId());
+            hasInconclusiveSource |= source.isRetired() || (node != null && node.health() == NodeHealth.UP);
         }
 
-        void tryNextSource() {
+        /** Verifies damaged copies again first. The error may have been transient, and the copy may be the last one. */
+        void start() {
+            List<LogPage.Entry> damaged = entries.stream()
+                    .filter(entry -> context.store().getCopyState(entry.digest()) == CopyState.DAMAGED)
+                    .toList();
+            verifier.verifyCopies(damaged, () -> false, _ -> tryNextSource());
+        }
+
+        private void tryNextSource() {
             List<LogPage.Entry> lacking = listLacking(entries);
             if (lacking.isEmpty() || !context.view().isNamedBy(partition)) {
                 finish();
                 return;
             }
-            NodeInfo source = pickSource(context.view().getMap());
+            BlobSource source = pickSource(context.view().getMap());
             if (source == null) {
                 recordUnavailable(lacking);
                 finish();
                 return;
             }
-            triedSourceIds.add(source.id());
+            triedSources.add(source);
             var route = new TransferRoute(context, scheduler, partition, source, this);
             Consumer<WriteResult> completion = result -> {
                 if (result == WriteResult.OK || result == WriteResult.DIGEST_MISMATCH) {
@@ -216,27 +216,23 @@ public final class BlobFetcher {
             }
         }
 
-        private @Nullable NodeInfo pickSource(ClusterMap map) {
+        private @Nullable BlobSource pickSource(ClusterMap map) {
             int selfId = context.view().getSelf().id();
-            return Stream.concat(Stream.of(firstSourceId), map.getAssignment(partition).listNamedNodeIds().stream())
-                    .filter(nodeId ->
-                            nodeId != selfId && !triedSourceIds.contains(nodeId) && map.findNode(nodeId) != null)
-                    .map(map::getNode)
-                    .min(Comparator.comparing(BlobFetcher.this::isDoubtful))
+            Assignment assignment = map.getAssignment(partition);
+            Stream<BlobSource> holders = Stream.concat(
+                            assignment.listNamedNodeIds().stream(), assignment.formerHolderIds().stream())
+                    .map(nodeId -> BlobSource.findNode(map, nodeId))
+                    .filter(Objects::nonNull);
+            return Stream.concat(preferredSources.stream(), holders)
+                    .filter(source -> source.nodeId() != selfId && !triedSources.contains(source))
+                    .min(Comparator.comparing(BlobFetcher.this::isLikelyToFail))
                     .orElse(null);
         }
 
         private void recordUnavailable(List<LogPage.Entry> lacking) {
             for (LogPage.Entry entry : lacking) {
-                boolean hasRoom = unavailableSinceNanos.size() < MAX_UNAVAILABLE_DIGESTS
-                        || unavailableSinceNanos.containsKey(entry.digest());
-                if (hasInconclusiveSource || context.store().getCopyState(entry.digest()) == CopyState.PENDING) {
-                    continue;
-                }
-                if (isDeclaredLost(entry.digest())) {
-                    context.store().discardDamagedCopy(entry.digest());
-                } else if (hasRoom) {
-                    unavailableSinceNanos.put(entry.digest(), context.loop().readNanos());
+                if (!hasInconclusiveSource && context.store().getCopyState(entry.digest()) != CopyState.PENDING) {
+                    unavailableBlobs.recordFailedFetch(entry.digest(), startNanos);
                 }
             }
         }

@@ -1,53 +1,86 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.node.NodeContext;
+import io.epochstore.store.CopyState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Replaces the copies that a read or the scrub found damaged, and discards those whose loss is declared. */
-public final class DamageRepairer {
+/**
+ * Has the fetcher verify or replace the copies that were found damaged or unreadable. A copy that stays damaged is retried
+ * with a backoff, so that it neither occupies the disk nor hides the copies after it.
+ */
+final class DamageRepairer {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MAX_BACKOFF_SHIFT = 4;
     private static final int MAX_COPIES_PER_PASS = 1024;
+    private static final int MAX_LISTED_COPIES = 16 * MAX_COPIES_PER_PASS;
+
+    private record Backoff(int shift, long duePass) {}
 
     private final NodeContext context;
     private final BlobFetcher fetcher;
+    private final UnavailableBlobs unavailableBlobs;
+    private final Map<Digest, Backoff> backoffs = new HashMap<>();
+    private long passCount;
 
-    public DamageRepairer(NodeContext context, BlobFetcher fetcher) {
+    DamageRepairer(NodeContext context, BlobFetcher fetcher, UnavailableBlobs unavailableBlobs) {
         this.context = context;
         this.fetcher = fetcher;
+        this.unavailableBlobs = unavailableBlobs;
     }
 
-    public void start() {
+    void start() {
         context.loop().schedule(INTERVAL_NANOS, this::repairCopies);
     }
 
     private void repairCopies() {
+        passCount++;
         var countdown = new Countdown(this::start);
-        if (context.view().hasPlacement()) {
-            ClusterMap map = context.view().getMap();
+        ClusterMap map = context.view().findMap();
+        if (map != null) {
             Map<Integer, List<LogPage.Entry>> copiesByPartition = new TreeMap<>();
-            for (LogPage.Entry copy : context.store().listDamagedCopies(MAX_COPIES_PER_PASS)) {
-                // An unnamed node fetches nothing. A named one discards the copy once no source has the blob.
-                if (!context.view().isNamedBy(map.getPartition(copy.digest()))
-                        && map.lostDigests().stream()
-                                .anyMatch(lost -> lost.digest().equals(copy.digest()))) {
-                    context.store().discardDamagedCopy(copy.digest());
-                } else {
-                    copiesByPartition
-                            .computeIfAbsent(map.getPartition(copy.digest()), key -> new ArrayList<>())
-                            .add(copy);
-                }
+            for (LogPage.Entry copy : listDueCopies()) {
+                extendBackoff(copy.digest());
+                copiesByPartition
+                        .computeIfAbsent(map.getPartition(copy.digest()), _ -> new ArrayList<>())
+                        .add(copy);
             }
             copiesByPartition.forEach((partition, copies) -> {
+                // An unnamed node fetches nothing. A named one discards a copy only once no source has the blob.
+                if (!context.view().isNamedBy(partition)) {
+                    copies.removeIf(copy -> unavailableBlobs.discardIfDeclaredLost(copy.digest()));
+                }
                 countdown.increment();
-                fetcher.fetchBlobs(partition, copies, context.view().getSelf().id(), true, countdown::decrement);
+                fetcher.fetchBlobs(partition, copies, null, true, countdown::decrement);
             });
         }
         countdown.decrement();
+    }
+
+    private List<LogPage.Entry> listDueCopies() {
+        backoffs.keySet().removeIf(digest -> context.store().getCopyState(digest) != CopyState.DAMAGED);
+        int maxCount = Math.min(backoffs.size() + MAX_COPIES_PER_PASS, MAX_LISTED_COPIES);
+        return context.store().listDamagedCopies(maxCount).stream()
+                .filter(copy -> {
+                    Backoff backoff = backoffs.get(copy.digest());
+                    return backoff == null
+                            || backoff.duePass() <= passCount
+                            || context.store().isDeclaredLost(copy.digest());
+                })
+                .limit(MAX_COPIES_PER_PASS)
+                .toList();
+    }
+
+    private void extendBackoff(Digest digest) {
+        Backoff previous = backoffs.get(digest);
+        int shift = previous == null ? 0 : Math.min(previous.shift() + 1, MAX_BACKOFF_SHIFT);
+        backoffs.put(digest, new Backoff(shift, passCount + (1L << shift)));
     }
 }

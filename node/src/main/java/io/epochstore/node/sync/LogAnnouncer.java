@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * Tells the current members of a partition when this node's log of it has grown, and repeats that until they confirm.
  * Nodes therefore never poll each other, and an idle cluster has no sync traffic.
  */
-public final class LogAnnouncer {
+final class LogAnnouncer {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_DELAY_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -30,12 +30,12 @@ public final class LogAnnouncer {
     /** The partitions to announce, by peer. A peer has an entry while a message to it is scheduled or in flight. */
     private final Map<Integer, Set<Integer>> pendingByPeer = new HashMap<>();
 
-    public LogAnnouncer(NodeContext context, NamedPartitions namedPartitions) {
+    LogAnnouncer(NodeContext context, NamedPartitions namedPartitions) {
         this.context = context;
         this.namedPartitions = namedPartitions;
     }
 
-    public void start() {
+    void start() {
         context.loop().scheduleRepeating(INTERVAL_NANOS, this::findGrownLogs);
     }
 

@@ -14,7 +14,9 @@ import io.epochstore.node.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.sync.PartitionSync.Source;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -29,14 +31,14 @@ import java.util.concurrent.TimeUnit;
  * The puller's side of P7. Pulls the peers' digest logs, in one request per peer for all partitions, fetches what this
  * node lacks, and moves the cursors. The same loop completes third copies, catches up, backfills and repairs.
  */
-public final class LogPuller {
+final class LogPuller {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_PULL_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PULL_SPREAD_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MAX_PEER_BACKOFF_SHIFT = 4;
     private static final int MAX_GAP_BACKOFF_SHIFT = 7;
-    private static final int MAX_CURSORS_PER_PULL = 256;
+    static final int MAX_CURSORS_PER_PULL = 256;
 
     /** A page that lacks more blobs than this needs one of the {@link BackfillSlots}. */
     private static final int MAX_LACKING_WITHOUT_SLOT = 64;
@@ -51,6 +53,7 @@ public final class LogPuller {
     private final NodeContext context;
     private final NamedPartitions namedPartitions;
     private final BlobFetcher fetcher;
+    private final LagDetector lagDetector;
     private final Runnable reportListener;
     private final Map<Integer, PartitionSync> partitions = new TreeMap<>();
     private final Map<Integer, Peer> peers = new HashMap<>();
@@ -58,39 +61,70 @@ public final class LogPuller {
     private long incarnation;
     private boolean isFollowingMap;
 
-    public LogPuller(
-            NodeContext context, NamedPartitions namedPartitions, BlobFetcher fetcher, Runnable reportListener) {
+    LogPuller(
+            NodeContext context,
+            NamedPartitions namedPartitions,
+            BlobFetcher fetcher,
+            LagDetector lagDetector,
+            Runnable reportListener) {
         this.context = context;
         this.namedPartitions = namedPartitions;
         this.fetcher = fetcher;
+        this.lagDetector = lagDetector;
         this.reportListener = reportListener;
         context.view().addListener(this::followMap);
     }
 
-    public List<SyncReport> listReports() {
+    Collection<PartitionSync> listPartitions() {
+        return partitions.values();
+    }
+
+    /** Omits partitions with a damaged copy: the cursors have passed that blob, but the node does not hold it. */
+    List<SyncReport> listReports() {
+        Set<Integer> damagedPartitions = new HashSet<>(context.store().listDamagedPartitions());
         return partitions.values().stream()
+                .filter(sync -> !damagedPartitions.contains(sync.partition))
                 .map(PartitionSync::findReport)
                 .filter(Objects::nonNull)
                 .toList();
     }
 
     /** Summarizes the live copies of the partitions that this node is catching up on. */
-    public IntSummaryStatistics summarizeBackfill() {
+    IntSummaryStatistics summarizeBackfill() {
         return partitions.values().stream()
                 .filter(sync -> sync.isInRound() && sync.isCatchingUp())
                 .mapToInt(PartitionSync::getLiveCopies)
                 .summaryStatistics();
     }
 
-    public void handleAnnouncement(AnnounceLogs announcement) {
+    void handleAnnouncement(AnnounceLogs announcement) {
         for (int partition : announcement.partitions()) {
             PartitionSync sync = partitions.get(partition);
             Source source = sync == null ? null : sync.findSource(announcement.sourceId());
             if (source != null) {
-                source.needsPull = true;
-                enqueue(source);
+                requestPull(source);
             }
         }
+    }
+
+    void requestPull(Source source) {
+        source.needsPull = true;
+        enqueue(source);
+    }
+
+    /** Voids the pulls in flight and the evidence of {@code partition}, which may have passed a copy that is now gone. */
+    void restartPartition(int partition) {
+        PartitionSync sync = partitions.get(partition);
+        if (sync != null) {
+            removePartition(sync);
+            followMap(context.view().getMap());
+        }
+    }
+
+    private void removePartition(PartitionSync sync) {
+        sync.cancel();
+        slots.removeCandidate(sync);
+        partitions.remove(sync.partition);
     }
 
     private void followMap(ClusterMap map) {
@@ -98,9 +132,7 @@ public final class LogPuller {
         long newIncarnation = view.isRegistered() ? view.getSelf().incarnation() : 0;
         for (PartitionSync sync : List.copyOf(partitions.values())) {
             if (newIncarnation != incarnation || !view.isCurrentMember(sync.partition)) {
-                sync.cancel();
-                slots.removeCandidate(sync);
-                partitions.remove(sync.partition);
+                removePartition(sync);
             }
         }
         incarnation = newIncarnation;
@@ -112,7 +144,7 @@ public final class LogPuller {
                         partition,
                         key -> new PartitionSync(partition, view.getSelf().id(), map.getAssignment(partition)));
                 if (sync.update(map)) {
-                    context.store().retainCursors(partition, sync::namesNode);
+                    context.store().retainCursors(partition, sync::needsCursor);
                     changed.add(sync);
                 }
                 if (isNew
@@ -188,6 +220,7 @@ public final class LogPuller {
         }
         if (batch.isEmpty()) {
             peers.remove(peerId);
+            lagDetector.clearFailedPulls(peerId);
             return;
         }
         ClusterMap map = context.view().getMap();
@@ -198,11 +231,13 @@ public final class LogPuller {
         context.transport().sendRequest(map.getNode(peerId).endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
             if (response instanceof LogPages answer && answer.pages().size() == batch.size()) {
                 peer.failureCount = 0;
+                lagDetector.clearFailedPulls(peerId);
                 for (int index = 0; index < batch.size(); index++) {
                     handlePage(batch.get(index), answer, answer.pages().get(index));
                 }
                 sendPull(peerId, peer);
             } else {
+                lagDetector.recordFailedPull(peerId);
                 long delayNanos = chooseRetryDelayNanos(peer.failureCount++);
                 batch.forEach(source -> finishPull(source, true));
                 context.loop().schedule(delayNanos, () -> sendPull(peerId, peer));
@@ -227,6 +262,7 @@ public final class LogPuller {
             completePage(source, answer, page, true);
             return;
         }
+        lagDetector.recordQueuedBlobs(source, lacking);
         if (lacking.size() > MAX_LACKING_WITHOUT_SLOT) {
             slots.addCandidate(sync);
             assignSlots();
@@ -235,9 +271,12 @@ public final class LogPuller {
                 return;
             }
         }
-        fetcher.fetchBlobs(sync.partition, lacking, source.nodeId, sync.isCatchingUp(), () -> {
+        BlobSource firstSource = BlobSource.findNode(context.view().getMap(), source.nodeId);
+        fetcher.fetchBlobs(sync.partition, lacking, firstSource, sync.isCatchingUp(), () -> {
             if (!source.isCancelled()) {
-                completePage(source, answer, page, fetcher.listLacking(lacking).isEmpty());
+                List<LogPage.Entry> unfetched = fetcher.listLacking(lacking);
+                lagDetector.recordUnfetchedBlobs(source, unfetched);
+                completePage(source, answer, page, unfetched.isEmpty());
             }
         });
     }
@@ -249,6 +288,9 @@ public final class LogPuller {
             source.scanPosition = page.lastPosition();
         } else {
             context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
+        }
+        if (page.isAtEnd()) {
+            source.lag.recordLogEnd();
         }
         if (page.isAtEnd() && source.hasGap) {
             scheduleGapRetry(source);
@@ -265,8 +307,8 @@ public final class LogPuller {
             if (source.hasGap && !source.isBusy) {
                 source.hasGap = false;
                 source.scanPosition = null;
-                source.needsPull = true;
-                enqueue(source);
+                source.lag.restartPass();
+                requestPull(source);
             }
         });
     }

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The source's side of P7: serves the digest logs, behind the fence of P2, and the blobs that they list. */
-public final class LogServer {
+final class LogServer {
     private static final int MAX_PAGE_ENTRIES = 1024;
 
     /** Bounds how long one answer holds the event loop. */
@@ -40,7 +40,7 @@ public final class LogServer {
     /** For each substitute, the end of the log when this node learned of the swap. */
     private Map<Follower, LogPosition> tailStarts = new HashMap<>();
 
-    public LogServer(NodeContext context, NamedPartitions namedPartitions) {
+    LogServer(NodeContext context, NamedPartitions namedPartitions) {
         this.context = context;
         this.namedPartitions = namedPartitions;
         context.view().addListener(this::recordTailStarts);
@@ -63,7 +63,7 @@ public final class LogServer {
         tailStarts = newStarts;
     }
 
-    public void handlePull(PullLogs request, Consumer<Response> responder) {
+    void handlePull(PullLogs request, Consumer<Response> responder) {
         LocalView view = context.view();
         view.awaitEpoch(request.epoch(), () -> {
             if (!view.isAtLeast(request.epoch())) {
@@ -100,7 +100,7 @@ public final class LogServer {
         return new LogPages(fenceEpoch, incarnation, pages);
     }
 
-    public void handleFetch(FetchBlobs request, Consumer<Response> responder) {
+    void handleFetch(FetchBlobs request, Consumer<Response> responder) {
         long totalBytes = request.digests().stream()
                 .mapToLong(digest -> Math.max(0, context.store().getBlobSize(digest)))
                 .sum();

@@ -6,16 +6,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 
-/** Tracks the partitions whose sets name this node, without a look into every assignment at every epoch. */
-public final class NamedPartitions {
+/**
+ * Tracks the partitions whose sets name this node, and those that list it as a former holder, without a look into every
+ * assignment at every epoch.
+ */
+final class NamedPartitions {
     private final BitSet partitions = new BitSet();
+    private final BitSet formerPartitions = new BitSet();
     private List<Assignment> knownAssignments = List.of();
 
     /** The first listener of the view, so the others see the result. */
     @SuppressWarnings("ReferenceEquality") // A delta keeps the instances of the assignments that it does not change.
-    public void update(LocalView view) {
+    void update(LocalView view) {
         if (!view.hasPlacement()) {
             partitions.clear();
+            formerPartitions.clear();
             knownAssignments = List.of();
             return;
         }
@@ -25,9 +30,14 @@ public final class NamedPartitions {
             Assignment assignment = assignments.get(partition);
             if (knownAssignments.isEmpty() || assignment != knownAssignments.get(partition)) {
                 partitions.set(partition, assignment.namesNode(selfId));
+                formerPartitions.set(partition, assignment.formerHolderIds().contains(selfId));
             }
         }
         knownAssignments = assignments;
+    }
+
+    BitSet copyFormerPartitions() {
+        return (BitSet) formerPartitions.clone();
     }
 
     void forEach(IntConsumer action) {

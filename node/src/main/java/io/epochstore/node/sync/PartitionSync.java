@@ -4,6 +4,7 @@ import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReportRule;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class PartitionSync {
         final PartitionSync owner;
         final int nodeId;
         final long incarnation;
+        final SourceLag lag = new SourceLag();
 
         /** Whether the log may have entries that were not pulled. */
         boolean needsPull = true;
@@ -62,7 +65,7 @@ final class PartitionSync {
     private final Set<Integer> pulledSourceIds = new HashSet<>();
 
     private Assignment assignment;
-    private List<NodeInfo> namedNodes = List.of();
+    private List<NodeInfo> sourceNodes = List.of();
     private List<NodeInfo> mapNodes = List.of();
     private int liveCopies;
 
@@ -89,16 +92,15 @@ final class PartitionSync {
             return false;
         }
         mapNodes = map.nodes();
-        List<NodeInfo> newNamedNodes =
-                newAssignment.listNamedNodeIds().stream().map(map::getNode).toList();
-        if (newAssignment.equals(assignment) && newNamedNodes.equals(namedNodes)) {
+        List<NodeInfo> newSourceNodes = listSourceNodes(map, newAssignment);
+        if (newAssignment.equals(assignment) && newSourceNodes.equals(sourceNodes)) {
             return false;
         }
         if (newAssignment.isDeferred(selfId) != isDeferred()) {
             sources.clear();
         }
         assignment = newAssignment;
-        namedNodes = newNamedNodes;
+        sourceNodes = newSourceNodes;
         liveCopies = map.countLiveCopies(assignment);
         if (reportEpoch != 0 && !ReportRule.isReportRelevant(map, assignment, selfId, reportEpoch)) {
             reportEpoch = 0;
@@ -112,9 +114,25 @@ final class PartitionSync {
         return true;
     }
 
+    /**
+     * Returns the named nodes in any health, since a {@code FAILED} one may answer. If those that are {@code UP} give no
+     * cover, the former holders follow: they may have the only reachable copies.
+     */
+    private static List<NodeInfo> listSourceNodes(ClusterMap map, Assignment assignment) {
+        boolean hasCover = CoverRule.coversPreviousSets(
+                map,
+                assignment,
+                nodeId -> assignment.namesNode(nodeId) && map.getNode(nodeId).health() == NodeHealth.UP);
+        return Stream.concat(
+                        assignment.listNamedNodeIds().stream(),
+                        hasCover ? Stream.empty() : assignment.formerHolderIds().stream())
+                .map(map::getNode)
+                .toList();
+    }
+
     private void updateSources() {
         // A substitute follows only full holders: the log of any other node grows by old blobs.
-        List<NodeInfo> peers = namedNodes.stream()
+        List<NodeInfo> peers = sourceNodes.stream()
                 .filter(node -> node.id() != selfId && (!isDeferred() || assignment.isFullHolder(node.id())))
                 .toList();
         sources.values()
@@ -180,8 +198,9 @@ final class PartitionSync {
                                         !set.contains(selfId) && assignment.getSyncedEpoch(selfId) < set.endEpoch()));
     }
 
-    boolean namesNode(int nodeId) {
-        return assignment.namesNode(nodeId);
+    /** Whether the cursor into the log of {@code nodeId} is still of use. */
+    boolean needsCursor(int nodeId) {
+        return assignment.namesNode(nodeId) || sources.containsKey(nodeId);
     }
 
     int getLiveCopies() {

@@ -1,199 +1,148 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
-import io.epochstore.core.LogPosition;
-import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
-import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * P10: deletes a partition that no set names this node in, once all three current members have confirmed that they hold
- * each of its blobs. Also gives that confirmation to other nodes.
+ * The holder's side of P10: decides which partitions to give up, runs a {@link ReleaseCheck} for each, and deletes those
+ * that pass.
  */
-public final class Releaser {
+final class Releaser implements ReleaseCheck.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Releaser.class);
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final int MAX_ACTIVE_CHECKS = 2;
-    private static final int PAGE_ENTRIES = 1024;
+    private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MAX_ACTIVE_TASKS = 3;
+    private static final int MAX_ACTIVE_URGENT_TASKS = 24;
 
     private final NodeContext context;
-    private final BlobFetcher fetcher;
-    private final Map<Integer, Check> checks = new TreeMap<>();
-    private final Deque<Integer> queuedPartitions = new ArrayDeque<>();
+    private final LocalView view;
+    private final Runnable releaseListener;
+    private final Map<Integer, ReleaseCheck> checks = new TreeMap<>();
+    private final Deque<Consumer<Runnable>> queuedTasks = new ArrayDeque<>();
+    private int activeTaskCount;
     private boolean needsScan;
 
-    public Releaser(NodeContext context, BlobFetcher fetcher) {
-        this.context = context;
-        this.fetcher = fetcher;
-    }
+    /** Where members fetch from this process once it is retired, or null while it is not. */
+    private @Nullable Endpoint retiredEndpoint;
 
-    public void start() {
-        context.view().addListener(map -> {
+    Releaser(NodeContext context, Runnable releaseListener) {
+        this.context = context;
+        this.view = context.view();
+        this.releaseListener = releaseListener;
+        view.addListener(map -> {
             needsScan = true;
+            // A node that was retired while it was unreachable may still hold blobs.
+            if (view.isRegistered() && view.getSelf().state() == NodeState.RETIRED) {
+                retiredEndpoint = view.getSelf().endpoint();
+            }
             checks.values()
                     .removeIf(check -> !isReleasable(check.partition)
                             || !map.getAssignment(check.partition).current().equals(check.members));
         });
-        context.loop().scheduleRepeating(INTERVAL_NANOS, () -> {
-            if (needsScan && queuedPartitions.isEmpty() && context.view().hasPlacement()) {
+    }
+
+    void start() {
+        context.loop().scheduleRepeating(SCAN_INTERVAL_NANOS, () -> {
+            if (needsScan) {
                 needsScan = false;
                 // The store does not list a partition whose only blobs are still pending.
                 context.store().awaitWrites(this::scanPartitions);
             }
-            startChecks();
         });
+    }
+
+    /** Releases every partition of a retired directory, which is served at {@code endpoint}. */
+    void releaseAllPartitions(Endpoint endpoint) {
+        retiredEndpoint = endpoint;
+        needsScan = true;
     }
 
     private void scanPartitions() {
-        context.store().listPartitionUsage().forEach(usage -> queuedPartitions.add(usage.partition()));
-        startChecks();
-    }
-
-    public void handleConfirm(ConfirmHeld request, Consumer<Response> responder) {
-        LocalView view = context.view();
-        view.awaitEpoch(request.epoch(), () -> {
-            if (!mayConfirm(request)) {
-                responder.accept(view.createFailure(
-                        ErrorCode.NOT_REPLICA, "not a current member of partition=" + request.partition()));
-                return;
+        for (PartitionUsage usage : context.store().listPartitionUsage()) {
+            if (isReleasable(usage.partition()) && !checks.containsKey(usage.partition())) {
+                var check = new ReleaseCheck(context, this, usage.partition());
+                checks.put(check.partition, check);
+                // No write is accepted for an unnamed partition, so after this barrier its log is final.
+                context.store().awaitWrites(check::start);
             }
-            if (!isPageOfPartition(request)) {
-                responder.accept(view.createFailure(
-                        ErrorCode.INVALID_REQUEST,
-                        "expected at most %d entries, all of partition=%d and of a valid size"
-                                .formatted(PAGE_ENTRIES, request.partition())));
-                return;
-            }
-            List<LogPage.Entry> lacking = fetcher.listLacking(request.entries());
-            if (lacking.isEmpty()) {
-                responder.accept(Response.DONE);
-                return;
-            }
-            fetcher.fetchBlobs(
-                    request.partition(),
-                    lacking,
-                    request.holderId(),
-                    false,
-                    () -> responder.accept(
-                            mayConfirm(request)
-                                            && fetcher.listLacking(request.entries())
-                                                    .isEmpty()
-                                    ? Response.DONE
-                                    : view.createFailure(
-                                            ErrorCode.UNAVAILABLE,
-                                            "could not fetch every blob of partition=" + request.partition())));
-        });
-    }
-
-    private boolean isPageOfPartition(ConfirmHeld request) {
-        ClusterMap map = context.view().getMap();
-        return request.entries().size() <= PAGE_ENTRIES
-                && request.entries().stream()
-                        .allMatch(entry -> map.getPartition(entry.digest()) == request.partition()
-                                && entry.size() >= 0
-                                && entry.size() <= Limits.MAX_BLOB_BYTES);
-    }
-
-    private boolean mayConfirm(ConfirmHeld request) {
-        LocalView view = context.view();
-        return view.isAtLeast(request.epoch())
-                && request.partition() >= 0
-                && request.partition() < view.getMap().getPartitionCount()
-                && view.isCurrentMember(request.partition());
+        }
     }
 
     /**
-     * A draining node keeps its data, so that {@code resume} is cheap. An unsettled partition waits too: its members would
-     * fetch what they lack, which for a substitute is a backfill that nobody ordered.
+     * A draining node keeps its data until it is retiring, so that {@code resume} is cheap. Other nodes wait until the
+     * partition is settled: its members fetch what they lack, which for a substitute is a backfill that nobody ordered. A
+     * node that leaves for good does not wait, since the partition may need its blobs to settle.
      */
     private boolean isReleasable(int partition) {
-        LocalView view = context.view();
+        if (retiredEndpoint != null) {
+            return view.getMap().hasPlacement();
+        }
         if (!view.hasPlacement() || view.isNamedBy(partition)) {
             return false;
         }
-        NodeState state = view.getSelf().state();
-        return state != NodeState.DRAINING
-                && state != NodeState.DRAINED
-                && state != NodeState.RETIRED
-                && view.getMap().getAssignment(partition).isSettled();
+        NodeInfo self = view.getSelf();
+        return self.isRetiring()
+                || (self.state() != NodeState.DRAINING
+                        && self.state() != NodeState.DRAINED
+                        && view.getMap().getAssignment(partition).isSettled());
     }
 
-    private void startChecks() {
-        while (checks.size() < MAX_ACTIVE_CHECKS && !queuedPartitions.isEmpty()) {
-            int partition = queuedPartitions.removeFirst();
-            if (isReleasable(partition) && !checks.containsKey(partition)) {
-                var check = new Check(
-                        partition,
-                        context.view().getMap().getAssignment(partition).current());
-                checks.put(partition, check);
-                // No write is accepted for an unnamed partition, so after this barrier its log is final.
-                context.store().awaitWrites(() -> check.confirmNextPage(LogPosition.START));
-            }
+    /** Whether an operator waits for the release, or writes wait for its space. */
+    private boolean isUrgent() {
+        return retiredEndpoint != null
+                || (view.isRegistered()
+                        && (view.getSelf().isRetiring() || view.getSelf().isFull()));
+    }
+
+    @Override
+    public boolean isActive(ReleaseCheck check) {
+        return check.equals(checks.get(check.partition));
+    }
+
+    @Override
+    public ConfirmHeld createRequest(long epoch, int partition, List<LogPage.Entry> entries) {
+        int holderId = retiredEndpoint == null ? view.getSelf().id() : BlobSource.RETIRED_NODE_ID;
+        return new ConfirmHeld(epoch, holderId, partition, entries, isUrgent(), retiredEndpoint);
+    }
+
+    @Override
+    public void submitTask(Consumer<Runnable> task) {
+        queuedTasks.addLast(task);
+        startTasks();
+    }
+
+    private void startTasks() {
+        while (!queuedTasks.isEmpty() && activeTaskCount < (isUrgent() ? MAX_ACTIVE_URGENT_TASKS : MAX_ACTIVE_TASKS)) {
+            activeTaskCount++;
+            queuedTasks.removeFirst().accept(() -> context.loop().execute(this::completeTask));
         }
     }
 
-    /** One pass over a partition's log. Adoption cancels it by removing it from {@link #checks}. */
-    private final class Check {
-        final int partition;
-        final ReplicaSet members;
+    private void completeTask() {
+        activeTaskCount--;
+        startTasks();
+    }
 
-        Check(int partition, ReplicaSet members) {
-            this.partition = partition;
-            this.members = members;
-        }
-
-        void confirmNextPage(LogPosition position) {
-            if (!equals(checks.get(partition))) {
-                return;
-            }
-            ClusterMap map = context.view().getMap();
-            LogPage page = context.store().readLog(partition, position, PAGE_ENTRIES);
-            if (page.entries().isEmpty() && page.isAtEnd()) {
-                LOG.debug("releasing partition={} at epoch={}", partition, map.epoch());
-                context.store().releasePartition(partition);
-                finish();
-                return;
-            }
-            var request = new ConfirmHeld(map.epoch(), context.view().getSelf().id(), partition, page.entries());
-            List<Response> responses = new ArrayList<>();
-            for (int memberId : members.listNodeIds()) {
-                context.transport()
-                        .sendRequest(map.getNode(memberId).endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
-                            responses.add(response);
-                            if (responses.size() < ReplicaSet.SIZE) {
-                                return;
-                            }
-                            if (responses.stream().allMatch(Response.Done.class::isInstance)) {
-                                confirmNextPage(page.lastPosition());
-                            } else {
-                                needsScan = true;
-                                finish();
-                            }
-                        });
-            }
-        }
-
-        private void finish() {
-            checks.remove(partition, this);
-            context.loop().execute(Releaser.this::startChecks);
-        }
+    @Override
+    public void releasePartition(int partition) {
+        LOG.debug("releasing partition={} at epoch={}", partition, view.getMapEpoch());
+        checks.remove(partition);
+        context.store().releasePartition(partition);
+        releaseListener.run();
     }
 }

@@ -6,12 +6,12 @@ import io.epochstore.node.membership.LocalView;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the bytes that this node fetches. The ledger's budget is the ceiling, and the rate of a node without clients.
+ * Paces the bytes that this node fetches or verifies. The budget is the ceiling, and the rate of a node without clients.
  * With clients, the rate grows while it is the limit, and halves while requests take longer than {@code
  * repair_latency_target} or the event loop runs late. Its floor rises as long as a backlog lasts, so that repair starts
  * slowly and yet ends under any load. See {@code journal/repair-pacing.md}.
  */
-public final class RepairThrottle {
+final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -25,6 +25,7 @@ public final class RepairThrottle {
     private static final int REQUESTS_PER_TOLERATED_SLOW_REQUEST = 200;
 
     private final EventLoop loop;
+    private final double maxFloorBytesPerSecond;
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
     private boolean hasLedgerBudget;
@@ -42,8 +43,13 @@ public final class RepairThrottle {
     private long maxLoopDelayNanos;
     private boolean wasLimiting;
 
-    public RepairThrottle(EventLoop loop, LocalView view) {
+    RepairThrottle(EventLoop loop, LocalView view) {
+        this(loop, view, FINAL_FLOOR_BYTES_PER_SECOND);
+    }
+
+    private RepairThrottle(EventLoop loop, LocalView view, double maxFloorBytesPerSecond) {
         this.loop = loop;
+        this.maxFloorBytesPerSecond = maxFloorBytesPerSecond;
         this.lastUpdateNanos = loop.readNanos();
         this.windowStartNanos = lastUpdateNanos;
         view.addListener(map -> {
@@ -53,13 +59,19 @@ public final class RepairThrottle {
         });
     }
 
-    public void setBudget(long bytesPerSecond) {
+    /** Returns a throttle whose floor does not rise, for work that nobody waits for. */
+    static RepairThrottle createBackground(EventLoop loop, LocalView view) {
+        return new RepairThrottle(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND);
+    }
+
+    /** Sets the ledger's budget. Without one, {@code repair_node_rate} applies. */
+    void setBudget(long bytesPerSecond) {
         hasLedgerBudget = true;
         budgetBytesPerSecond = bytesPerSecond;
     }
 
     /** Records the service time of a small client request. */
-    public void recordClientLatency(long latencyNanos) {
+    void recordClientLatency(long latencyNanos) {
         requestCount++;
         if (latencyNanos > latencyTargetNanos) {
             slowRequestCount++;
@@ -106,7 +118,7 @@ public final class RepairThrottle {
                 floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
                         + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND,
                 INITIAL_FLOOR_BYTES_PER_SECOND,
-                FINAL_FLOOR_BYTES_PER_SECOND);
+                maxFloorBytesPerSecond);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
         rateBytesPerSecond = Math.min(Math.max(nextRate, floorBytesPerSecond), (double) budgetBytesPerSecond);

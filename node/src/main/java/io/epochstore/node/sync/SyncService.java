@@ -1,9 +1,11 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.message.LedgerRequest.HolderReport;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeContext;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -13,12 +15,18 @@ import java.util.function.Predicate;
 /** Everything that moves copies between storage nodes: sync (P7), the repair of damaged copies, and release (P10). */
 public final class SyncService {
     private final NodeContext context;
-    private final RepairThrottle throttle;
+    private final RepairThrottle fetchThrottle;
+    private final RepairThrottle urgentVerificationThrottle;
+    private final RepairThrottle backgroundVerificationThrottle;
+    private final UnavailableBlobs unavailableBlobs;
     private final BlobFetcher fetcher;
     private final LogServer logServer;
     private final LogAnnouncer announcer;
+    private final LagDetector lagDetector;
     private final LogPuller puller;
+    private final HolderReporter holderReporter;
     private final Releaser releaser;
+    private final ReleaseConfirmer confirmer;
     private long incarnation;
 
     /**
@@ -31,31 +39,56 @@ public final class SyncService {
         this.context = context;
         var namedPartitions = new NamedPartitions();
         context.view().addListener(map -> namedPartitions.update(context.view()));
-        throttle = new RepairThrottle(context.loop(), context.view());
-        fetcher = new BlobFetcher(context, throttle, isReceiving);
+        fetchThrottle = new RepairThrottle(context.loop(), context.view());
+        urgentVerificationThrottle = new RepairThrottle(context.loop(), context.view());
+        backgroundVerificationThrottle = RepairThrottle.createBackground(context.loop(), context.view());
+        var urgentVerifier = new CopyVerifier(context, urgentVerificationThrottle);
+        var backgroundVerifier = new CopyVerifier(context, backgroundVerificationThrottle);
+
+        unavailableBlobs = new UnavailableBlobs(context);
+        fetcher = new BlobFetcher(context, fetchThrottle, urgentVerifier, unavailableBlobs, isReceiving);
         logServer = new LogServer(context, namedPartitions);
         announcer = new LogAnnouncer(context, namedPartitions);
-        puller = new LogPuller(context, namedPartitions, fetcher, reportListener);
-        releaser = new Releaser(context, fetcher);
-        context.view().addListener(map -> {
-            if (context.view().isRegistered() && context.view().getSelf().incarnation() != incarnation) {
-                incarnation = context.view().getSelf().incarnation();
-                fetcher.resetMovedBytes();
-            }
-        });
+        lagDetector = new LagDetector(context, isReceiving);
+        puller = new LogPuller(context, namedPartitions, fetcher, lagDetector, reportListener);
+
+        holderReporter = new HolderReporter(context, namedPartitions);
+        releaser = new Releaser(context, holderReporter::invalidateReports);
+        confirmer = new ReleaseConfirmer(context, fetcher, urgentVerifier, backgroundVerifier);
+        unavailableBlobs.addDiscardListener(puller::restartPartition);
+        unavailableBlobs.addDiscardListener(_ -> holderReporter.invalidateReports());
+        context.view().addListener(_ -> followIncarnation());
     }
 
     public void start() {
         announcer.start();
         releaser.start();
-        new DamageRepairer(context, fetcher).start();
+        new LogPoller(context, puller).start();
+        new DamageRepairer(context, fetcher, unavailableBlobs).start();
+    }
+
+    /**
+     * Hands every blob of a retired data directory over by P10, and runs {@code completion} once the store is empty. The
+     * process must keep following the maps, and serve reads and fetches at {@code endpoint}.
+     *
+     * @param retiredEpoch an epoch in which the ledger had retired the directory
+     */
+    public void startHandover(Endpoint endpoint, long retiredEpoch, Runnable completion) {
+        new Handover(context, releaser, endpoint, retiredEpoch, completion).start();
+    }
+
+    private void followIncarnation() {
+        if (context.view().isRegistered() && context.view().getSelf().incarnation() != incarnation) {
+            incarnation = context.view().getSelf().incarnation();
+            fetcher.resetMovedBytes();
+        }
     }
 
     public void handleRequest(SyncRequest request, Consumer<Response> responder) {
         switch (request) {
             case SyncRequest.PullLogs pull -> logServer.handlePull(pull, responder);
             case SyncRequest.FetchBlobs fetch -> logServer.handleFetch(fetch, responder);
-            case SyncRequest.ConfirmHeld confirm -> releaser.handleConfirm(confirm, responder);
+            case SyncRequest.ConfirmHeld confirm -> confirmer.handleConfirm(confirm, responder);
             case SyncRequest.AnnounceLogs announcement -> {
                 puller.handleAnnouncement(announcement);
                 responder.accept(Response.DONE);
@@ -65,20 +98,35 @@ public final class SyncService {
 
     /** Records the service time of a small client request. Background work yields while it is high. */
     public void recordClientLatency(long latencyNanos) {
-        throttle.recordClientLatency(latencyNanos);
+        fetchThrottle.recordClientLatency(latencyNanos);
+        urgentVerificationThrottle.recordClientLatency(latencyNanos);
+        backgroundVerificationThrottle.recordClientLatency(latencyNanos);
     }
 
     public void setRepairBudget(long bytesPerSecond) {
-        throttle.setBudget(bytesPerSecond);
+        fetchThrottle.setBudget(bytesPerSecond);
     }
 
     public List<SyncReport> listReports() {
         return puller.listReports();
     }
 
+    /** Returns this node's corrections to the map's former holders. */
+    public List<HolderReport> listHolderReports() {
+        return holderReporter.listReports();
+    }
+
+    /** Returns the current partitions in which this node has not kept up with its peers for several seconds. */
+    public List<Integer> listLaggingPartitions() {
+        return puller.listPartitions().stream()
+                .filter(lagDetector::isLagging)
+                .map(sync -> sync.partition)
+                .toList();
+    }
+
     /** Returns blobs that every reachable holder recently failed to supply. */
     public List<Digest> listUnavailableDigests() {
-        return fetcher.listUnavailableDigests();
+        return unavailableBlobs.listDigests();
     }
 
     /** Returns the bytes that this incarnation has fetched for backfill and repair. */

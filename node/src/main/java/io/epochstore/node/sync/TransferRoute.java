@@ -1,6 +1,5 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -14,7 +13,7 @@ record TransferRoute(
         NodeContext context,
         TransferScheduler scheduler,
         int partition,
-        NodeInfo source,
+        BlobSource source,
         BlobFetcher.Observer observer) {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -26,7 +25,7 @@ record TransferRoute(
     void sendRequest(Request request, Consumer<Response> handler) {
         context.transport().sendRequest(source.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
             if (response instanceof Response.Failure failure && failure.code() != ErrorCode.DAMAGED_COPY) {
-                observer.recordSourceFailure(source.id());
+                observer.recordSourceFailure(source);
             }
             handler.accept(response);
         });

@@ -1,0 +1,85 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.LogPage;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.node.NodeContext;
+import io.epochstore.store.BlobStore;
+import io.epochstore.store.CopyState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Reads this node's copies from the disk and verifies them, at the rate of a throttle. Concurrent callers take turns. */
+final class CopyVerifier {
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** A smaller blob still costs a whole page and a system call. */
+    private static final int MIN_CHARGED_BYTES = 4 << 10;
+
+    private final BlobStore store;
+    private final TransferScheduler scheduler;
+
+    CopyVerifier(NodeContext context, RepairThrottle throttle) {
+        this.store = context.store();
+        this.scheduler = new TransferScheduler(context.loop(), throttle, _ -> ReplicaSet.SIZE);
+    }
+
+    /**
+     * Passes the entries that were not found intact to {@code callback}. Once {@code isCancelled} holds, those include all
+     * that were not read yet.
+     */
+    void verifyCopies(
+            List<LogPage.Entry> entries, BooleanSupplier isCancelled, Consumer<List<LogPage.Entry>> callback) {
+        new Verification(entries.iterator(), isCancelled, callback).submitNextBatch();
+    }
+
+    private final class Verification {
+        private final List<LogPage.Entry> unverified = new ArrayList<>();
+        private final Iterator<LogPage.Entry> remaining;
+        private final BooleanSupplier isCancelled;
+        private final Consumer<List<LogPage.Entry>> callback;
+
+        Verification(
+                Iterator<LogPage.Entry> remaining,
+                BooleanSupplier isCancelled,
+                Consumer<List<LogPage.Entry>> callback) {
+            this.remaining = remaining;
+            this.isCancelled = isCancelled;
+            this.callback = callback;
+        }
+
+        void submitNextBatch() {
+            if (!remaining.hasNext() || isCancelled.getAsBoolean()) {
+                remaining.forEachRemaining(unverified::add);
+                callback.accept(unverified);
+                return;
+            }
+            List<LogPage.Entry> batch = new ArrayList<>();
+            long byteCount = 0;
+            while (remaining.hasNext() && byteCount < MAX_BATCH_BYTES) {
+                batch.add(remaining.next());
+                byteCount += Math.max(batch.getLast().size(), MIN_CHARGED_BYTES);
+            }
+            scheduler.submit(0, byteCount, completion -> verifyBatch(batch, completion));
+        }
+
+        private void verifyBatch(List<LogPage.Entry> batch, Runnable completion) {
+            var countdown = new Countdown(() -> {
+                completion.run();
+                submitNextBatch();
+            });
+            for (LogPage.Entry entry : batch) {
+                countdown.increment();
+                store.verifyBlob(entry.digest(), state -> {
+                    if (state != CopyState.DURABLE) {
+                        unverified.add(entry);
+                    }
+                    countdown.decrement();
+                });
+            }
+            countdown.decrement();
+        }
+    }
+}

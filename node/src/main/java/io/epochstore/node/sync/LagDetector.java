@@ -1,0 +1,96 @@
+package io.epochstore.node.sync;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.node.NodeContext;
+import io.epochstore.node.sync.PartitionSync.Source;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Decides in which partitions this node does not keep up with its peers, and so is no live copy. A peer that does not answer
+ * is no evidence of that: otherwise one crash would make both survivors lag.
+ */
+final class LagDetector {
+    private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Longer, since under load a third copy waits for the throttle, behind backfill. */
+    private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** Consecutive failed pulls from one peer. */
+    private record Outage(long firstFailureNanos, long lastFailureNanos) {}
+
+    private final NodeContext context;
+    private final Predicate<Digest> isReceiving;
+    private final Map<Integer, Outage> outagesByPeer = new HashMap<>();
+
+    LagDetector(NodeContext context, Predicate<Digest> isReceiving) {
+        this.context = context;
+        this.isReceiving = isReceiving;
+    }
+
+    void recordFailedPull(int peerId) {
+        long nowNanos = context.loop().readNanos();
+        Outage outage = outagesByPeer.get(peerId);
+        // The time in which a peer is known to be absent says nothing about this node.
+        long firstFailureNanos =
+                outage != null && PeerHealth.isResponsive(context, peerId) ? outage.firstFailureNanos() : nowNanos;
+        outagesByPeer.put(peerId, new Outage(firstFailureNanos, nowNanos));
+    }
+
+    void clearFailedPulls(int peerId) {
+        outagesByPeer.remove(peerId);
+    }
+
+    /** Records that {@code source} lists {@code entries}, which are yet to be fetched. */
+    void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
+        // The map already shows that a node which is catching up is no live copy.
+        if (!source.owner.isCatchingUp()) {
+            expectFirstBlob(source, entries, QUEUE_TIMEOUT_NANOS);
+        }
+    }
+
+    /** Records that {@code entries} of {@code source} are still missing after a fetch. */
+    void recordUnfetchedBlobs(Source source, List<LogPage.Entry> entries) {
+        // A substitute is no live copy, and does not retry a fetch.
+        if (!source.owner.isDeferred() && expectFirstBlob(source, entries, FAILURE_TIMEOUT_NANOS)) {
+            source.lag.recordFailedFetch();
+        }
+    }
+
+    /** Returns false if clients are still sending all of {@code entries}, which may take them any time. */
+    private boolean expectFirstBlob(Source source, List<LogPage.Entry> entries, long timeoutNanos) {
+        for (LogPage.Entry entry : entries) {
+            if (!isReceiving.test(entry.digest())) {
+                source.lag.expectBlob(
+                        context.store(), entry.digest(), context.loop().readNanos() + timeoutNanos);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the node lacks blobs that an answering peer lists, or can pull from none of the responsive peers. */
+    boolean isLagging(PartitionSync sync) {
+        long nowNanos = context.loop().readNanos();
+        boolean hasUnreachablePeer = false;
+        for (Source source : sync.listSources()) {
+            if (source.lag.isLagging(context.store(), nowNanos) && !outagesByPeer.containsKey(source.nodeId)) {
+                return true;
+            }
+            hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId);
+        }
+        return hasUnreachablePeer
+                && sync.listSources().stream()
+                        .allMatch(source ->
+                                isUnreachable(source.nodeId) || !PeerHealth.isResponsive(context, source.nodeId));
+    }
+
+    private boolean isUnreachable(int peerId) {
+        Outage outage = outagesByPeer.get(peerId);
+        return outage != null && outage.lastFailureNanos() - outage.firstFailureNanos() >= FAILURE_TIMEOUT_NANOS;
+    }
+}

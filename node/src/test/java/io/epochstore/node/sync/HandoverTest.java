@@ -1,0 +1,90 @@
+package io.epochstore.node.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.store.CopyState;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 is retired while it has the only copy of a blob. */
+class HandoverTest extends SyncTestBase {
+    @Test
+    void directoryThatIsNotInTheMapDeliversItsBlobs() throws IOException {
+        storeOnlyCopy();
+        stopNode(0);
+        retireNode0();
+        removeNode0();
+
+        restartNode(0);
+
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+        waitUntil(() -> !exitMessages.isEmpty());
+    }
+
+    @Test
+    void deliversToAnUnsettledPartitionAndKeepsItsCopyUntilAllMembersAnswer() throws IOException {
+        storeOnlyCopy();
+        stopNode(0);
+        retireNode0();
+        removeNode0();
+        long epoch = ledger.getEpoch() + 1;
+        ReplicaSet oldSet = ledger.getMap().getAssignment(PARTITION).current();
+        publish(new Assignment(
+                ReplicaSet.create(oldSet.listNodeIds(), epoch, 0),
+                List.of(oldSet.withEndEpoch(epoch)),
+                List.of(),
+                List.of(),
+                firstEpoch));
+        network.isolate(getEndpoint(3));
+
+        restartNode(0);
+        runSeconds(30);
+        assertThat(List.of(0, 1, 2)).allMatch(this::hasIntactCopy);
+        assertThat(exitMessages).isEmpty();
+        assertFailure(call(0, new Read(epoch, new Digest(0, 0, 0, 0), 0, 1)), ErrorCode.UNAVAILABLE);
+
+        network.reconnect(getEndpoint(3));
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+        assertThat(hasIntactCopy(3)).isTrue();
+    }
+
+    @Test
+    void processThatWasRetiredWhileUnreachableDeliversItsBlobs() {
+        storeOnlyCopy();
+        network.isolate(getEndpoint(0));
+        retireNode0();
+
+        network.reconnect(getEndpoint(0));
+
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    private void storeOnlyCopy() {
+        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest);
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        runSeconds(3);
+    }
+
+    private void retireNode0() {
+        settleWithoutNode0(List.of());
+        changeNode(0, node -> node.withState(NodeState.RETIRED, 0));
+        ledger.retiredStoreIds.add(stores.getFirst().getStoreId());
+        network.setMessageFilter((_, _, _) -> false);
+    }
+
+    private void removeNode0() {
+        ledger.publishDelta(new MapDelta(ledger.getEpoch() + 1, List.of(), List.of(0), List.of(), null, null, 0));
+    }
+}

@@ -1,0 +1,99 @@
+package io.epochstore.node.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.store.CopyState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** P10 with damaged copies: node 0 gives its blobs up to nodes 3, 1 and 2. */
+class ReleaseTest extends SyncTestBase {
+    @Test
+    void membersReplaceUndetectedCorruptCopiesBeforeTheLastIntactOneIsReleased() {
+        saveBlob();
+        drainNode0();
+        corruptCopies(1, 2, 3);
+
+        changeNode(0, node -> node.withState(NodeState.ACTIVE, 0));
+
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    @Test
+    void memberThatCannotReadItsDiskConfirmsNothing() {
+        saveBlob();
+        drainNode0();
+        disks.get(3).failReads(_ -> true);
+
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(30);
+        assertThat(hasIntactCopy(0)).isTrue();
+
+        disks.get(3).clearReadFaults();
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+    }
+
+    @Test
+    void blockedReleaseHasEveryCopyVerifiedAgain() {
+        saveBlob();
+        drainNode0();
+        network.isolate(getEndpoint(3));
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(120);
+
+        corruptCopies(1, 2);
+        network.reconnect(getEndpoint(3));
+
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    @Test
+    void ownDamagedCopyIsReleasedIfTheMembersHaveIntactOnes() {
+        saveBlob();
+        drainNode0();
+        corruptAndReadCopies(0);
+
+        changeNode(0, node -> node.withRetiring(true));
+
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+    }
+
+    @Test
+    void damagedOnlyCopyIsReportedAndKeptUntilItsLossIsDeclared() {
+        drainNode0();
+        stores.getFirst().appendBlob(DIGEST, new Payload(CONTENT), _ -> {});
+        List<Digest> laterDigests = appendBlobs(1100, 16, 0);
+        runSeconds(1);
+        corruptCopies(0);
+
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(90);
+
+        assertThat(getCopyState(0)).isEqualTo(CopyState.DAMAGED);
+        assertThat(getHeartbeat(0).damagedPartitions()).containsExactly(PARTITION);
+        assertThat(getHeartbeat(1).unavailableDigests()).containsExactly(DIGEST);
+        assertThat(laterDigests).allMatch(digest -> holds(1, digest) && holds(2, digest) && holds(3, digest));
+
+        declareLoss();
+        waitUntil(() -> stores.getFirst().getStatus().blobCount() == 0);
+    }
+
+    @Test
+    void pacedVerificationOutlastsTheRequestTimeout() {
+        List<Digest> digests = appendBlobs(10, 256 << 10, 0, 1, 2);
+        drainNode0();
+        waitUntil(() -> digests.stream().allMatch(digest -> holds(3, digest)));
+        setRepairRate(64 << 10);
+
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(30);
+
+        assertThat(digests).allMatch(digest -> holds(0, digest));
+        waitUntil(() -> stores.getFirst().getStatus().blobCount() == 0);
+    }
+}
