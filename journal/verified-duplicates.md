@@ -20,7 +20,7 @@ None of these was timed; they differ in state, not in the bytes read.
 The first version of the chosen design was wrong. Two acknowledgments must have one epoch, and every repetition in a new epoch
 read the copy again. If epochs change faster than a copy is read, two replicas that once get out of step stay so, even for a new
 blob. `Commit.verifiedEpoch` therefore tells a replica that it has already acknowledged this write. In `VerificationTest`, with an
-epoch each second and verifications of 15, 17 and 19 s, the write is saved after 17 s.
+epoch each second and verifications of 15 and 17 s, the write is saved after 17 s.
 
 ## Verified existence checks
 

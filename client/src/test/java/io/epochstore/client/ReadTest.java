@@ -301,6 +301,19 @@ class ReadTest {
     }
 
     @Test
+    void reportsAnIncompatibleVersionWithOrWithoutAMap() {
+        cluster.failRequests(Request.class, ErrorCode.INCOMPATIBLE_VERSION, 1);
+        List.of(2, 3, 4, 5).forEach(nodeId -> cluster.getLoop(nodeId).kill());
+        ProtocolClient newClient = cluster.createClient("new", new ClientConfig(cluster.endpoints));
+
+        assertFailed(cluster.get(digest), ErrorCode.INCOMPATIBLE_VERSION);
+        assertFailed(cluster.put(content), ErrorCode.INCOMPATIBLE_VERSION);
+        assertFailed(cluster.findMissing(List.of(digest)), ErrorCode.INCOMPATIBLE_VERSION);
+        assertFailed(
+                cluster.<GetResult>await(callback -> newClient.get(digest, callback)), ErrorCode.INCOMPATIBLE_VERSION);
+    }
+
+    @Test
     void findsTheClusterThroughItsOnlyLiveSeed() {
         cluster.storeBlob(content, 2);
         List.of(1, 3, 4, 5).forEach(nodeId -> cluster.getLoop(nodeId).kill());

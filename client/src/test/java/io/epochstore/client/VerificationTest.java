@@ -35,6 +35,10 @@ class VerificationTest {
         byte[] content = new byte[LARGE_BYTES];
         Digest digest = cluster.storeBlob(content, 1, 2, 3);
         delayVerification();
+        // Nodes 1 and 2 thus begin their verifications in different epochs.
+        cluster.getLoop(3).kill();
+        cluster.commitEpoch(1, 2, 3, true);
+        cluster.publishMap(2);
         for (int second = 1; second < 40; second++) {
             cluster.scheduler.schedule(Duration.ofSeconds(second).toNanos(), () -> {
                 cluster.commitEpoch(1, 2, 3, true);
@@ -106,13 +110,18 @@ class VerificationTest {
         return (ExistenceResult.Checked) result;
     }
 
-    /** Nodes 1, 2 and 3 take 15, 17 and 19 s to verify a copy for a commit. */
+    /** Nodes 1, 2 and 3 take 15, 17 and 19 s to verify a copy for a commit. They refuse a stale one at once. */
     private void delayVerification() {
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            ScriptedReplica replica = cluster.getReplica(nodeId);
             Duration delay = Duration.ofSeconds(13 + 2L * nodeId);
             cluster.delayResponses(
                     nodeId,
-                    request -> request instanceof Commit commit && commit.verifiedEpoch() == 0 ? delay : Duration.ZERO);
+                    request -> request instanceof Commit commit
+                                    && commit.verifiedEpoch() == 0
+                                    && commit.epoch() == replica.history.getEpoch()
+                            ? delay
+                            : Duration.ZERO);
         }
     }
 }

@@ -5,7 +5,6 @@ import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.operation.ExistenceCheck.Verdict;
 import io.epochstore.core.Digest;
-import io.epochstore.core.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class ExistenceBatch {
     private int nextIndex;
     private int runningSliceCount;
     private int failedSliceCount;
-    private @Nullable Failed authorizationError;
+    private @Nullable Failed clientRefusal;
 
     private ExistenceBatch(
             OperationContext context, List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
@@ -91,8 +90,8 @@ public final class ExistenceBatch {
         for (int index = 0; index < sliceVerdicts.size(); index++) {
             verdicts[startIndex + index] = sliceVerdicts.get(index);
         }
-        if (cause != null && cause.code() == ErrorCode.UNAUTHORIZED) {
-            authorizationError = cause;
+        if (cause != null && Operation.isClientRefusal(cause.code())) {
+            clientRefusal = cause;
         }
         runningSliceCount--;
         if (context.loop.readNanos() - startNanos >= context.timeoutNanos
@@ -117,7 +116,6 @@ public final class ExistenceBatch {
                 undecided.add(digests.get(index));
             }
         }
-        callback.accept(
-                authorizationError != null ? authorizationError : new ExistenceResult.Checked(missing, undecided));
+        callback.accept(clientRefusal != null ? clientRefusal : new ExistenceResult.Checked(missing, undecided));
     }
 }

@@ -59,7 +59,7 @@ abstract class LookupOperation extends Operation {
 
     /** Returns the error of a lookup that could not be decided. */
     static Failed createLookupError(Failure failure) {
-        ErrorCode code = failure.code() == ErrorCode.UNAUTHORIZED ? failure.code() : ErrorCode.UNAVAILABLE;
+        ErrorCode code = isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
         return new Failed(code, failure.message());
     }
 

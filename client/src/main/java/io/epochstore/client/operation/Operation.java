@@ -29,8 +29,12 @@ abstract class Operation {
     private static final int STALLED_TICK_COUNT = 4;
 
     /** The errors that tell the caller more than {@code UNAVAILABLE} does, least specific first. */
-    private static final List<ErrorCode> SPECIFIC_ERROR_CODES =
-            List.of(ErrorCode.DAMAGED_COPY, ErrorCode.UNAUTHORIZED, ErrorCode.NO_SPACE, ErrorCode.NO_QUORUM);
+    private static final List<ErrorCode> SPECIFIC_ERROR_CODES = List.of(
+            ErrorCode.DAMAGED_COPY,
+            ErrorCode.UNAUTHORIZED,
+            ErrorCode.INCOMPATIBLE_VERSION,
+            ErrorCode.NO_SPACE,
+            ErrorCode.NO_QUORUM);
 
     final OperationContext context;
     final long startNanos;
@@ -121,6 +125,11 @@ abstract class Operation {
                         >= SPECIFIC_ERROR_CODES.indexOf(mostSpecificFailure.code())) {
             mostSpecificFailure = failure;
         }
+    }
+
+    /** Whether the nodes refuse this client itself, so that the caller must change its credentials or its version. */
+    static boolean isClientRefusal(ErrorCode code) {
+        return code == ErrorCode.UNAUTHORIZED || code == ErrorCode.INCOMPATIBLE_VERSION;
     }
 
     /** Returns {@code response} as a failure, which it is if the caller did not expect its type. */

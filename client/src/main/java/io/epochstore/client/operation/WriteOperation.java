@@ -119,8 +119,8 @@ public final class WriteOperation extends Operation {
     @Override
     void handleDeadline(Failure failure) {
         ErrorCode code = switch (failure.code()) {
-            case NO_QUORUM, NO_SPACE, UNAUTHORIZED -> failure.code();
-            default -> ErrorCode.UNAVAILABLE;
+            case NO_QUORUM, NO_SPACE -> failure.code();
+            default -> isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
         };
         abort(new Failed(code, failure.message()));
     }

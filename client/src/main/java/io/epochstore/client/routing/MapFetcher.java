@@ -1,6 +1,7 @@
 package io.epochstore.client.routing;
 
 import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
@@ -95,7 +96,13 @@ final class MapFetcher {
     }
 
     private void handleResponse(Response response) {
-        lastFailure = response instanceof Failure failure ? failure : null;
+        if (!(response instanceof Failure failure)) {
+            lastFailure = null;
+        } else if (lastFailure == null
+                || (failure.code() != ErrorCode.UNREACHABLE && failure.code() != ErrorCode.TIMEOUT)) {
+            // A stopped seed must not hide why the others refuse this client.
+            lastFailure = failure;
+        }
         if (response instanceof MapUpdate update && history.applyUpdate(update)) {
             fruitlessCount = 0;
             router.handleMapChange();

@@ -157,7 +157,7 @@ public final class Peer {
         pendingReadCount--;
         if (!(response instanceof Failure failure)) {
             recordLatency(latencyNanos);
-        } else if (failure.code() == ErrorCode.UNAVAILABLE) {
+        } else if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.STARTING) {
             markImpaired();
         }
     }
@@ -211,7 +211,7 @@ public final class Peer {
 
     private static boolean isConnectionFailure(ErrorCode code) {
         return switch (code) {
-            case UNREACHABLE, TIMEOUT, OVERLOADED, WRONG_TARGET -> true;
+            case UNREACHABLE, TIMEOUT, OVERLOADED, WRONG_TARGET, INCOMPATIBLE_VERSION -> true;
             default -> false;
         };
     }
