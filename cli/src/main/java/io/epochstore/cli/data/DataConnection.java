@@ -7,13 +7,10 @@ import io.epochstore.cli.common.Parsers;
 import io.epochstore.client.ClientBuilder;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -48,11 +45,7 @@ final class DataConnection {
 
     private static List<Endpoint> listNodeEndpoints(Connection.Target target) {
         try (AdminClient client = target.createAdminClient()) {
-            List<Endpoint> endpoints = client.listNodes().stream()
-                    .filter(node -> node.state() != NodeState.RETIRED)
-                    .sorted(Comparator.comparing(NodeStatus::health))
-                    .map(node -> Endpoint.parse(node.address()))
-                    .toList();
+            List<Endpoint> endpoints = client.listSeeds();
             if (endpoints.isEmpty()) {
                 throw new CommandException(ExitCode.ERROR, "the cluster has no storage node");
             }
