@@ -13,11 +13,13 @@ Directed scenarios broke promises 2 and 4 in release 0.1.0, although random faul
 
 ## Decisions
 
-**A silent member is omitted only with evidence**: a new store ID, never having been live in the set, or two retained epochs.
-The first version applied that only to `FAILED` members. A test of "one node is dead, and later the site loses power" then needed
-`repair_delay` (10 minutes) before misses were answered or the retire was accepted, since all survivors had restarted and none was a full holder.
-The argument for two retained epochs does not use the third member's health, so the clause now applies to any one member. The
-protocol's bounded model, with that clause added, had no violation in 6,000,000 random walks and 5,000,000 mutations of its known counterexamples.
+**A `FAILED` member is omitted only with evidence**: a new store ID, never having been live in the set, or two retained epochs.
+
+Tried and reverted: applying that to any one silent member, so that after a power loss the survivors of a node that is `DOWN` need not wait
+for `repair_delay`. The argument seemed not to use the third member's health. The protocol's bounded model, with that clause added, passed 5,000,000
+mutations of its known counterexamples, but 6,000,000 random walks found false "not found" answers: both synced nodes roll back while the third, in
+maintenance, has the blob. That takes two faulty copies, but the narrower rule survives it. Instead, two nodes with retained epochs that have pulled
+each other count as full holders, so the dead node's retire is accepted, and that makes it `FAILED`.
 
 **Former holders are in the map.** Options:
 

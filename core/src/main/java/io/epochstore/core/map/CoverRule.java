@@ -14,7 +14,7 @@ public final class CoverRule {
     public enum Clause {
         /** (a) Two members that have not restarted intersect every write quorum. */
         TWO_INTACT_MEMBERS,
-        /** (b) Two members that are not lost, and the third too unless it cannot hold the only copy of a blob. */
+        /** (b) Every member that is not lost, if at most one is lost and it cannot hold the only copy of a blob. */
         ALL_SURVIVING_MEMBERS,
         /** (c) One node that has synced past the end of the set. */
         SYNCED_NODE,
@@ -43,9 +43,9 @@ public final class CoverRule {
     public static @Nullable Clause findClause(
             ClusterMap map, Assignment assignment, ReplicaSet set, IntPredicate group) {
         int intactCount = 0;
-        int omittedCount = 0;
+        int lostCount = 0;
         boolean hasAllSurvivors = true;
-        boolean canOmitAll = true;
+        boolean canOmitLost = true;
         boolean isLossDeclared = true;
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             NodeInfo member = map.getNode(set.getNodeId(index));
@@ -55,16 +55,16 @@ public final class CoverRule {
             }
             // A member that lacks some records is lost, but must still answer for the others.
             hasAllSurvivors &= isInGroup || member.isGone() || member.isReformattedSince(set);
-            if (member.isLostTo(set) || !isInGroup) {
-                omittedCount++;
-                canOmitAll &= isInGroup || canOmitMember(assignment, set, member, group);
+            if (member.isLostTo(set)) {
+                lostCount++;
+                canOmitLost &= isInGroup || canOmitMember(assignment, set, member, group);
                 isLossDeclared &= member.isDeclaredLostTo(set);
             }
         }
         if (intactCount >= ReplicaSet.WRITE_QUORUM) {
             return Clause.TWO_INTACT_MEMBERS;
         }
-        if (omittedCount <= 1 && canOmitAll) {
+        if (hasAllSurvivors && lostCount <= 1 && canOmitLost) {
             return Clause.ALL_SURVIVING_MEMBERS;
         }
         if (countEntriesPastEnd(assignment.syncedEpochs(), set, group) > 0) {
@@ -76,8 +76,8 @@ public final class CoverRule {
     }
 
     /**
-     * A silent member, even a {@code FAILED} one, may hold the only copy of a blob, if a survivor's disk is old. Two
-     * nodes that had synced before they restarted rule that out, since only one of their disks can be old.
+     * A {@code FAILED} member may hold the only copy of a blob, if a survivor's disk is old. Two nodes that had synced
+     * before they restarted rule that out, since only one of their disks can be old.
      */
     private static boolean canOmitMember(Assignment assignment, ReplicaSet set, NodeInfo member, IntPredicate group) {
         return member.isReformattedSince(set)

@@ -1,6 +1,5 @@
 package io.epochstore.ledger.coordinator;
 
-import java.util.List;
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest;
@@ -12,6 +11,7 @@ import io.epochstore.core.runtime.Transport;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Operation;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -34,19 +34,27 @@ final class LossFence {
         this.onProgress = onProgress;
     }
 
-/**
+    /**
      * P9: confirms the pending declarations once their nodes' leases have expired, and a majority has applied them, so
      * that every majority check learns of them.
      */
-void confirmDeclarations() {
-List<Operation> operations = ledger.getState().listActiveOperations().stream().filter(Operation::isAwaitingFence).toList();
-if (isConfirming || operations.isEmpty()) { return; }
-isConfirming = true;
-loop.schedule(EpochLease.EXPIRY_WAIT_NANOS, () -> { isConfirming = false; operations.forEach(this::probeMembers); onProgress.run(); });
-}
+    void confirmDeclarations() {
+        List<Operation> operations = ledger.getState().listActiveOperations().stream()
+                .filter(Operation::isAwaitingFence)
+                .toList();
+        if (isConfirming || operations.isEmpty()) {
+            return;
+        }
+        isConfirming = true;
+        loop.schedule(EpochLease.EXPIRY_WAIT_NANOS, () -> {
+            isConfirming = false;
+            operations.forEach(this::probeMembers);
+            onProgress.run();
+        });
+    }
 
-private void probeMembers(Operation operation) {
-Set<Endpoint> appliedMembers = new HashSet<>();
+    private void probeMembers(Operation operation) {
+        Set<Endpoint> appliedMembers = new HashSet<>();
         LedgerMembership membership = ledger.getStatus().membership();
         for (Endpoint member : membership.listMembers()) {
             transport.sendRequest(

@@ -76,7 +76,9 @@ final class Registrar {
         }
         Endpoint endpoint = request.profile().endpoint();
         NodeInfo old = ledger.getMap().findNode(endpoint.name());
-        if (old == null || old.state() == NodeState.RETIRED || ledger.getState().getNodeRecord(old.id()).startId().equals(request.startId())) {
+        if (old == null
+                || old.state() == NodeState.RETIRED
+                || ledger.getState().getNodeRecord(old.id()).startId().equals(request.startId())) {
             addWaiter(new Waiter(request, responder));
         } else {
             checkOldProcess(old, new Waiter(request, responder));
@@ -87,10 +89,11 @@ final class Registrar {
     private void checkOldProcess(NodeInfo old, Waiter waiter) {
         transport.sendRequest(old.endpoint(), Lane.INTERACTIVE, new Request.Ping(), PING_TIMEOUT_NANOS, response -> {
             boolean isRunning = switch (response) {
-case Response.Pong pong -> pong.incarnation() == old.incarnation();
-case Response.Failure failure -> failure.code() == ErrorCode.STARTING;
-default -> false; };
-if (isRunning) {
+                case Response.Pong pong -> pong.incarnation() == old.incarnation();
+                case Response.Failure failure -> failure.code() == ErrorCode.STARTING;
+                default -> false;
+            };
+            if (isRunning) {
                 String message = "another process with this name is running at " + old.endpoint();
                 waiter.responder().accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, message));
             } else {

@@ -40,6 +40,7 @@ class RemovalTest {
         fixture.setHealth(NodeHealth.DOWN, first);
         fixture.runUntilIdle();
         fixture.getMap().nodes().stream().filter(NodeInfo::isLive).forEach(node -> fixture.restartNode(node.name()));
+        fixture.setHealth(NodeHealth.FAILED, first);
         fixture.runUntilIdle();
 
         fixture.runOperation(RETIRE, first);
