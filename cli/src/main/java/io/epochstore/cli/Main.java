@@ -7,6 +7,7 @@ import io.epochstore.cli.admin.NodeCommand;
 import io.epochstore.cli.admin.OperationCommand;
 import io.epochstore.cli.admin.SettingsCommand;
 import io.epochstore.cli.admin.StatusCommand;
+import io.epochstore.cli.admin.UpgradeCommand;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
@@ -16,9 +17,9 @@ import io.epochstore.cli.local.ClusterCommand;
 import io.epochstore.cli.local.CredentialsCommand;
 import io.epochstore.cli.server.LedgerCommand;
 import io.epochstore.cli.server.ServerCommand;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +45,7 @@ public final class Main {
             OperationCommand.class,
             HistoryCommand.class,
             SettingsCommand.class,
+            UpgradeCommand.class,
             ServerCommand.class,
             LedgerCommand.class,
             CredentialsCommand.class,
@@ -92,8 +94,7 @@ public final class Main {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"epochstore " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"epochstore " + ProcessVersion.CURRENT.release()};
         }
     }
 }

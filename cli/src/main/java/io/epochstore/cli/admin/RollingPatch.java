@@ -5,12 +5,16 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.launcher.WaitTimeoutException;
 import io.epochstore.launcher.admin.AdminClient;
 import io.epochstore.launcher.admin.AdminException;
 import io.epochstore.launcher.admin.NodeStatus;
 import io.epochstore.launcher.admin.OperationRequest;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,17 +60,26 @@ final class RollingPatch {
     boolean isRestartSkipped;
 
     @Option(
+            names = "--restart-timeout",
+            paramLabel = "DURATION",
+            description = "How long a patched host's nodes and ledger members may take to return. Default: 20m.")
+    Duration restartTimeout = Duration.ofMinutes(20);
+
+    @Option(
             names = "--reason",
             paramLabel = "TEXT",
             defaultValue = "rolling patch",
             description = "Recorded in the history.")
     String reason = "";
 
+    private int clusterVersion;
+
     /** Returns the names of the patched nodes. Stops after the first batch in which the command fails. */
     List<String> patchNodes(AdminClient client) {
         if (batchSize < 1) {
             throw new CommandException(ExitCode.USAGE, "--batch-size is %d, expected at least 1".formatted(batchSize));
         }
+        clusterVersion = VersionCheck.checkClusterVersion(client);
         List<PatchTarget> allTargets = selectTargets(client);
         List<PatchTarget> remainingTargets = new ArrayList<>(allTargets);
         try {
@@ -99,7 +112,7 @@ final class RollingPatch {
         Set<String> memberHosts = isPerNode ? Set.of() : listMemberHosts(client);
         List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
         if (batch.stream().anyMatch(target -> memberHosts.contains(target.name()))) {
-            waitUntil(client, "all ledger members to respond", () -> areAllMembersReady(client));
+            waitForRestart(client, "all ledger members to respond", () -> areAllMembersReady(client));
         }
         Map<String, NodeStatus> oldNodesByName = enterMaintenance(client, batch);
 
@@ -108,13 +121,7 @@ final class RollingPatch {
             List<String> names = PatchTarget.listActiveNames(succeededTargets);
             if (!isRestartSkipped) {
                 // `reboot` returns before the nodes stop. Resuming them then would let the stop overlap the next batch.
-                waitForNodes(
-                        client,
-                        names,
-                        "restart",
-                        node -> node.incarnation()
-                                > Objects.requireNonNull(oldNodesByName.get(node.name()))
-                                        .incarnation());
+                waitForRestart(client, names + " to restart", () -> haveRestarted(client, names, oldNodesByName));
             }
             remainingTargets.removeAll(succeededTargets);
             resumeNodes(client, names);
@@ -162,7 +169,7 @@ final class RollingPatch {
         List<String> names = batch.stream()
                 .flatMap(target -> target.listNodeNames().stream())
                 .toList();
-        return waitForNodes(client, names, "be safe to stop", NodeStatus::safeToStop);
+        return waitUntilSafeToStop(client, names);
     }
 
     /** Runs the script for all targets at once, and returns those for which it succeeded. */
@@ -176,7 +183,7 @@ final class RollingPatch {
     /** Waits for a quorum first, since the command may have restarted a ledger member too. */
     private void resumeNodes(AdminClient client, List<String> names) {
         AtomicReference<String> operationId = new AtomicReference<>("");
-        waitUntil(client, "the ledger to accept the resume of " + names, () -> {
+        waitUntil(client, "the ledger to accept the resume of " + names, waiter.timeout, () -> {
             boolean isAccepted = isAccepted(client, OperationType.RESUME, names);
             if (isAccepted) {
                 operationId.set(submitOperation(client, OperationType.RESUME, names));
@@ -186,24 +193,46 @@ final class RollingPatch {
         waiter.waitUntilDone(client, Objects.requireNonNull(operationId.get()));
     }
 
-    /** Waits for a fresh list in which all of {@code names} meet {@code condition}, and returns those nodes by name. */
-    private Map<String, NodeStatus> waitForNodes(
-            AdminClient client, List<String> names, String goal, Predicate<NodeStatus> condition) {
+    /** Waits for a fresh list in which all of {@code names} are safe to stop, and returns those nodes by name. */
+    private Map<String, NodeStatus> waitUntilSafeToStop(AdminClient client, List<String> names) {
         Map<String, NodeStatus> nodesByName = new LinkedHashMap<>();
-        waitUntil(client, names + " to " + goal, () -> {
+        waitUntil(client, names + " to be safe to stop", waiter.timeout, () -> {
             nodesByName.clear();
             client.listFreshNodes().stream()
-                    .filter(node -> names.contains(node.name()) && condition.test(node))
+                    .filter(node -> names.contains(node.name()) && node.safeToStop())
                     .forEach(node -> nodesByName.put(node.name(), node));
             return nodesByName.keySet().containsAll(names);
         });
         return nodesByName;
     }
 
+    private static boolean haveRestarted(
+            AdminClient client, List<String> names, Map<String, NodeStatus> oldNodesByName) {
+        VersionCheck.checkNodes(client, names);
+        return client.listFreshNodes().stream()
+                .filter(node -> oldNodesByName.get(node.name()) instanceof NodeStatus old
+                        && node.incarnation() > old.incarnation())
+                .map(NodeStatus::name)
+                .toList()
+                .containsAll(names);
+    }
+
+    /** A process that cannot run the committed version exits, often before it has reached the ledger. */
+    private void waitForRestart(AdminClient client, String description, BooleanSupplier condition) {
+        try {
+            waitUntil(client, description, Collections.min(List.of(restartTimeout, waiter.timeout)), condition);
+        } catch (WaitTimeoutException e) {
+            throw new CommandException(
+                    ExitCode.TIMEOUT,
+                    "%s; see their logs. Their release must support the committed version %d, as %s does"
+                            .formatted(e.getMessage(), clusterVersion, ProcessVersion.CURRENT));
+        }
+    }
+
     /** Says what it waits for, unless {@code condition} holds at once. */
-    private void waitUntil(AdminClient client, String description, BooleanSupplier condition) {
+    private static void waitUntil(AdminClient client, String description, Duration timeout, BooleanSupplier condition) {
         AtomicBoolean isAnnounced = new AtomicBoolean();
-        client.waitUntil(description, waiter.timeout, () -> {
+        client.waitUntil(description, timeout, () -> {
             boolean isMet = condition.getAsBoolean();
             if (!isMet && !isAnnounced.getAndSet(true)) {
                 Output.printProgress("waiting for " + description);

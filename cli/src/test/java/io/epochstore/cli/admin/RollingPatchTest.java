@@ -2,9 +2,11 @@ package io.epochstore.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.launcher.Json;
 import io.epochstore.launcher.admin.AdminClient;
 import java.io.IOException;
@@ -22,35 +24,72 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A patch against a scripted admin API with one node, which restarts only some time after the command. */
 class RollingPatchTest {
     private static final int RESTART_LIST_INDEX = 6;
+    private static final int CLUSTER_VERSION = ProcessVersion.CURRENT.maxVersion();
 
     /** How many node lists had been sent when each operation was submitted. */
     private final Map<String, Integer> listCountsByOperationType = new ConcurrentHashMap<>();
 
     private final AtomicInteger nodeListCount = new AtomicInteger();
+    private final RollingPatch patch = new RollingPatch();
+    private String clusterJson = "{\"cluster_version\": %d}".formatted(CLUSTER_VERSION);
+    private int staleListIndex = -1;
 
     @ParameterizedTest(name = "staleListIndex={0}")
     @ValueSource(ints = {1, 2, 3})
     void doesNotResumeANodeBeforeItsRestartAfterAStaleNodeList(int staleListIndex) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/v1/nodes", exchange -> sendNodeList(exchange, staleListIndex));
-        server.createContext("/v1/operations", this::completeOperation);
-        server.start();
-        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        RollingPatch patch = new RollingPatch();
-        patch.script = "true";
-        patch.isPerNode = true;
-        patch.waiter.timeout = Duration.ofMinutes(1);
+        this.staleListIndex = staleListIndex;
 
-        try (var client = new AdminClient(List.of(url), "token", null)) {
-            assertThat(patch.patchNodes(client)).containsExactly("node-1");
-        } finally {
-            server.stop(0);
-        }
+        assertThat(runPatch()).containsExactly("node-1");
 
         assertThat(listCountsByOperationType.get("resume")).isGreaterThan(RESTART_LIST_INDEX);
     }
 
-    private void sendNodeList(HttpExchange exchange, int staleListIndex) throws IOException {
+    @Test
+    void refusesALedgerOfVersion1BeforeItChangesAnything() {
+        clusterJson = "{}";
+
+        assertThatThrownBy(this::runPatch).hasMessageContainingAll("release 0.1.0", ProcessVersion.CURRENT.toString());
+        assertThat(listCountsByOperationType).isEmpty();
+    }
+
+    @Test
+    void failsWhenThePatchedNodeIsRefusedForItsVersion() {
+        clusterJson = """
+            {"cluster_version": %d, "checks": [
+                {"code": "INCOMPATIBLE_VERSION", "message": "refused", "advice": "both versions", "nodes": ["node-1"]}]}
+            """.formatted(CLUSTER_VERSION);
+
+        assertThatThrownBy(this::runPatch).hasMessage("refused. both versions");
+        assertThat(listCountsByOperationType).containsOnlyKeys("maintenance");
+    }
+
+    @Test
+    void stopsWaitingForANodeThatDoesNotReturn() {
+        patch.restartTimeout = Duration.ZERO;
+
+        assertThatThrownBy(this::runPatch)
+                .hasMessageContainingAll("[node-1] to restart", "committed version " + CLUSTER_VERSION);
+        assertThat(listCountsByOperationType).containsOnlyKeys("maintenance");
+    }
+
+    private List<String> runPatch() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/v1/cluster", exchange -> sendJson(exchange, clusterJson));
+        server.createContext("/v1/nodes", this::sendNodeList);
+        server.createContext("/v1/operations", this::completeOperation);
+        server.start();
+        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        patch.script = "true";
+        patch.isPerNode = true;
+        patch.waiter.timeout = Duration.ofMinutes(1);
+        try (var client = new AdminClient(List.of(url), "token", null)) {
+            return patch.patchNodes(client);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private void sendNodeList(HttpExchange exchange) throws IOException {
         int listIndex = nodeListCount.getAndIncrement();
         int incarnation = listIndex < RESTART_LIST_INDEX ? 7 : 8;
         sendJson(exchange, """
