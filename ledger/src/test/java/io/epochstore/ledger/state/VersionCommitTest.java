@@ -25,6 +25,7 @@ class VersionCommitTest {
     void upgradeThreeNodes() {
         List.of("node-1", "node-2", "node-3")
                 .forEach(name -> restartNode(name, new ProcessVersion("next", CURRENT.maxVersion(), NEXT_VERSION)));
+        fixture.runUntilIdle();
     }
 
     @Test

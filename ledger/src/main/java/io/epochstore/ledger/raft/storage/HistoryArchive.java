@@ -66,7 +66,7 @@ public final class HistoryArchive {
     }
 
     /** Writes the chunks that lie wholly in {@code window} and are not yet on disk. */
-    public void archiveWindow(List<HistoryEntry> window) throws IOException {
+    private void archiveWindow(List<HistoryEntry> window) throws IOException {
         if (window.isEmpty()) {
             return;
         }
@@ -128,7 +128,7 @@ public final class HistoryArchive {
         return FORMAT.readRecord(getFile(number));
     }
 
-    public synchronized void writeChunk(long number, HistoryChunk chunk) throws IOException {
+    private synchronized void writeChunk(long number, HistoryChunk chunk) throws IOException {
         FORMAT.writeRecord(getFile(number), chunk, clusterVersion);
         chunkNumbers.add(number);
     }
