@@ -141,10 +141,6 @@ public interface BlobStore {
      */
     void discardDamagedCopy(Digest digest, Consumer<Boolean> callback);
 
-    default void discardDamagedCopy(Digest digest) {
-        discardDamagedCopy(digest, _ -> {});
-    }
-
     void setScrubRate(long bytesPerSecond);
 
     /** Returns what {@link #saveMetadata} last made durable before this store was opened, or an empty array. */

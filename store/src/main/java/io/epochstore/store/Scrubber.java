@@ -39,13 +39,13 @@ final class Scrubber {
     }
 
     /** Verifies about one chunk's worth: the next chunk of an unfinished large blob, or the next few copies. */
-    private void runStep(List<Verification> unfinishedChecks) {
+    private void runStep(List<Verification> unfinished) {
         if (bytesPerSecond <= 0 || context.tasks().isClosing()) {
             isRunning = false;
             return;
         }
-        List<Verification> checks = unfinishedChecks.isEmpty() ? takeNextChecks() : unfinishedChecks;
-        if (checks.isEmpty()) {
+        List<Verification> verifications = unfinished.isEmpty() ? beginNextVerifications() : unfinished;
+        if (verifications.isEmpty()) {
             context.loop().schedule(PASS_INTERVAL_NANOS, () -> runStep(List.of()));
             return;
         }
@@ -53,25 +53,26 @@ final class Scrubber {
         context.tasks()
                 .submit(
                         context.executors().background(),
-                        () -> Verification.verifyNextChunks(context.disk(), checks),
+                        () -> Verification.verifyNextChunks(context.disk(), verifications),
                         verified -> completeStep(verified, startNanos));
     }
 
-    private void completeStep(List<Verification> checks, long startNanos) {
-        checks.stream().filter(Verification::isDone).forEach(verifier::applyResult);
-        long chargedBytes = checks.stream()
-                .mapToLong(check -> Verification.getChargeBytes(check.copy))
+    private void completeStep(List<Verification> verifications, long startNanos) {
+        verifications.stream().filter(Verification::isDone).forEach(verifier::applyResult);
+        long chargedBytes = verifications.stream()
+                .mapToLong(verification -> Verification.getChargeBytes(verification.copy))
                 .sum();
         long durationNanos = TimeUnit.SECONDS.toNanos(chargedBytes) / Math.max(1, bytesPerSecond);
         long delayNanos = Math.clamp(startNanos + durationNanos - context.loop().readNanos(), 0, MAX_DELAY_NANOS);
-        List<Verification> unfinishedChecks =
-                checks.stream().filter(check -> !check.isDone()).toList();
-        context.loop().schedule(delayNanos, () -> runStep(unfinishedChecks));
+        List<Verification> unfinished = verifications.stream()
+                .filter(verification -> !verification.isDone())
+                .toList();
+        context.loop().schedule(delayNanos, () -> runStep(unfinished));
     }
 
     /** Returns nothing at the end of a pass, and then starts the next. */
-    private List<Verification> takeNextChecks() {
-        List<Verification> checks = new ArrayList<>();
+    private List<Verification> beginNextVerifications() {
+        List<Verification> verifications = new ArrayList<>();
         long remainingBytes = Math.min(bytesPerSecond, Limits.CHUNK_BYTES);
         for (Partition next = context.index().findPartitionFrom(partition); next != null; ) {
             lastSequence = next.getId() == partition ? lastSequence : 0;
@@ -80,19 +81,19 @@ final class Scrubber {
             for (int index = log.findIndexAfter(lastSequence); index < log.getLength(); index++) {
                 Copy copy = log.findCopyAt(index);
                 if (remainingBytes <= 0) {
-                    return checks;
+                    return verifications;
                 } else if (copy != null) {
-                    checks.add(new Verification(context, copy));
+                    verifications.add(new Verification(context, copy));
                     lastSequence = copy.sequence();
                     remainingBytes -= Verification.getChargeBytes(copy);
                 }
             }
             next = context.index().findPartitionFrom(partition + 1);
         }
-        if (checks.isEmpty()) {
+        if (verifications.isEmpty()) {
             partition = 0;
             lastSequence = 0;
         }
-        return checks;
+        return verifications;
     }
 }
