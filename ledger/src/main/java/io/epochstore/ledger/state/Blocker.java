@@ -1,6 +1,7 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.codec.Since;
 import java.util.Collection;
 import java.util.List;
 
@@ -35,10 +36,13 @@ public record Blocker(
         REPAIR_PAUSED,
         SUPERSEDED,
         /** Known damage on the members keeps them from verifying their copies, or from counting for a stop. */
+        @Since(2)
         DAMAGED_COPIES,
         /** Needs no action: the members are verifying their copies of a retiring node's blobs (P10). */
+        @Since(2)
         AWAITING_RELEASE,
         /** Needs no action: a declared loss takes effect once a majority of the ledger has applied it (P9). */
+        @Since(2)
         AWAITING_FENCE
     }
 
