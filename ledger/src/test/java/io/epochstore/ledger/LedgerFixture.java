@@ -180,6 +180,16 @@ public final class LedgerFixture {
         applyCommand(new Command.ChangeHealth(0, health, incarnations, "test"));
     }
 
+    /** Commits that the nodes have no free space. */
+    public void fillNodes(String... names) {
+        NavigableMap<Integer, Long> incarnations = new TreeMap<>();
+        for (String name : names) {
+            incarnations.put(getNode(name).id(), getNode(name).incarnation());
+            freeBytesByName.put(name, 0L);
+        }
+        applyCommand(new Command.ChangeFullness(0, true, incarnations));
+    }
+
     public void addNodes(List<String> names) {
         runOperation(OperationType.ADD, names.toArray(String[]::new));
     }
@@ -223,7 +233,7 @@ public final class LedgerFixture {
     }
 
     public ClusterObservation observeCluster() {
-        int[] loads = countLoads();
+        int[] loads = countStoredPartitions();
         NavigableMap<Integer, NodeObservation> nodes = new TreeMap<>();
         for (NodeInfo node : getMap().nodes()) {
             long usedBytes = loads[node.id()] * partitionBytes;
@@ -259,6 +269,21 @@ public final class LedgerFixture {
         long[] sizes = new long[getMap().getPartitionCount()];
         Arrays.fill(sizes, partitionBytes);
         return new ClusterObservation(nodes, sizes, new long[sizes.length]);
+    }
+
+    /** A home keeps a partition while it has a substitute, which stores next to nothing until its backfill. */
+    private int[] countStoredPartitions() {
+        int[] counts = countLoads();
+        state.partitionIndex().streamIrregular().forEach(partition -> {
+            Assignment assignment = getMap().getAssignment(partition);
+            for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+                if (assignment.isDeferred(assignment.current().getNodeId(slot))) {
+                    counts[assignment.current().getNodeId(slot)]--;
+                    counts[state.partitionRecords().get(partition).homeIds().get(slot)]++;
+                }
+            }
+        });
+        return counts;
     }
 
     /** Returns the number of current sets that contain each node, by node ID. */
@@ -315,6 +340,7 @@ public final class LedgerFixture {
     /** Whether a current member that has pulled from all reachable nodes has a sync report to make (P7). */
     public static boolean canReport(ClusterMap map, Assignment assignment, int nodeId, IntPredicate isReachable) {
         return !assignment.isDeferred(nodeId)
+                && !map.getNode(nodeId).isFull()
                 && ReportRule.isReportRelevant(map, assignment, nodeId, map.epoch())
                 && isReachable.test(nodeId)
                 && CoverRule.coversPreviousSets(map, assignment, isReachable);

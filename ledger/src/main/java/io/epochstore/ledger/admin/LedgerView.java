@@ -44,11 +44,16 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
     /** Asks every member for its status. */
     static LedgerView collectView(AdminContext context) {
         MemberStatus own = context.member().getStatus();
-        List<Voter> voters = own.voterSet().listAllVoters();
         List<MemberStatus> statuses = context.client()
-                .collectStatuses(voters.stream().map(Voter::address).toList());
+                .collectStatuses(own.voterSet().listAllVoters().stream()
+                        .map(Voter::address)
+                        .toList());
+        return createView(own, statuses, context.usesTls());
+    }
+
+    static LedgerView createView(MemberStatus own, List<MemberStatus> statuses, boolean usesTls) {
         List<Member> members = new ArrayList<>();
-        for (Voter voter : voters) {
+        for (Voter voter : own.voterSet().listAllVoters()) {
             MemberAddress address = voter.address();
             Optional<MemberStatus> status = statuses.stream()
                     .filter(candidate -> candidate.voter().address().equals(address))
@@ -57,7 +62,7 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
             members.add(new Member(
                     voter.name(),
                     address.toString(),
-                    address.formatAdminUrl(context.usesTls()),
+                    address.formatAdminUrl(usesTls),
                     voter.raftId(),
                     status.map(answer -> describeRole(answer, statuses)).orElse(UNREACHABLE),
                     version.map(ProcessVersion::release).orElse(null),

@@ -4,6 +4,7 @@ import io.epochstore.core.PartitionUsage;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The partition usage of one heartbeat, indexed by partition. Immutable. */
 public final class UsageReport {
@@ -36,6 +37,12 @@ public final class UsageReport {
 
     public long getByteCount(int partition) {
         return getValue(byteCounts, partition);
+    }
+
+    public void forEachPartition(Consumer<PartitionUsage> action) {
+        for (int index = 0; index < partitions.length; index++) {
+            action.accept(new PartitionUsage(partitions[index], blobCounts[index], byteCounts[index]));
+        }
     }
 
     private long getValue(long[] values, int partition) {

@@ -4,6 +4,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.view.ClusterView;
 import java.util.HashMap;
 import java.util.List;
@@ -16,12 +17,20 @@ final class CopyCounter {
     private CopyCounter() {}
 
     /** Returns one element for each number of live copies, from 0 to 3. */
-    static List<ClusterView.Redundancy> countRedundancy(ClusterMap map, ClusterObservation observation) {
+    static List<ClusterView.Redundancy> countRedundancy(LedgerState state, ClusterObservation observation) {
+        ClusterMap map = state.map();
         Map<Integer, ServingNode> servingNodes = collectServingNodes(map, observation);
         int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
         long[] blobCounts = new long[ReplicaSet.SIZE + 1];
         long[] byteCounts = new long[ReplicaSet.SIZE + 1];
+        HealthyPartitions healthy = new HealthyPartitions(state, servingNodes.values());
         for (int partition = 0; partition < map.assignments().size(); partition++) {
+            if (healthy.containsPartition(partition)) {
+                partitionCounts[ReplicaSet.SIZE]++;
+                blobCounts[ReplicaSet.SIZE] += healthy.getBlobCount(partition);
+                byteCounts[ReplicaSet.SIZE] += healthy.getByteCount(partition);
+                continue;
+            }
             PartitionCopies copies = new PartitionCopies(map, observation, servingNodes, partition);
             partitionCounts[copies.getMinCopies()]++;
 

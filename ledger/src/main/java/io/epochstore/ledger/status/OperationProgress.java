@@ -175,7 +175,8 @@ public final class OperationProgress {
             return false;
         }
         if (assignment.current().getNodeId(slot) != homeId) {
-            return true;
+            // A full home keeps its substitute until it has space, which no operation waits for.
+            return !map.getNode(homeId).isFull();
         }
         // Sets that other operations supersede later, or that wait for another node to return, do not hold this one up.
         NodeInfo home = map.getNode(homeId);

@@ -14,6 +14,13 @@ record ServingNode(NodeInfo info, NodeObservation observed) {
         return info.isFull() || observed.isFull();
     }
 
+    /** Whether it has space, and knows of no damage or lag in any partition. */
+    boolean isSound() {
+        return !isFull()
+                && observed.contents().damagedPartitions().isEmpty()
+                && observed.contents().laggingPartitions().isEmpty();
+    }
+
     boolean isDamaged(int partition) {
         return observed.contents().damagedPartitions().contains(partition);
     }

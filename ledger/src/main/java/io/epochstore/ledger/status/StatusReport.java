@@ -48,7 +48,7 @@ public final class StatusReport {
     }
 
     public ClusterView describeCluster(MemberFacts member) {
-        List<ClusterView.Redundancy> redundancy = CopyCounter.countRedundancy(map, observation);
+        List<ClusterView.Redundancy> redundancy = CopyCounter.countRedundancy(state, observation);
         List<OperationView> operations = state.listActiveOperations().stream()
                 .map(this::describeOperation)
                 .toList();
@@ -109,7 +109,7 @@ public final class StatusReport {
         NodeStatistics statistics = observed.getStatistics();
         NodeProfile profile = node.profile();
         ProcessVersion version =
-                Objects.requireNonNullElse(state.getNodeRecord(node.id()).version(), new ProcessVersion("0.1.0", 1, 1));
+                Objects.requireNonNullElse(state.getNodeRecord(node.id()).version(), ProcessVersion.FIRST);
         return new NodeView(
                 node.id(),
                 node.name(),

@@ -153,7 +153,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
             loop.schedule(HEARTBEAT_NANOS, () -> callback.accept(new SubmitResult.Unknown("timeout")));
             return;
         }
-        byte[] entry = LedgerFormat.encodeCommand(command);
+        byte[] entry = LedgerFormat.encodeCommand(command, state.map().clusterVersion());
         loop.schedule(COMMIT_NANOS, () -> {
             Transition transition = StateMachine.applyCommand(state, LedgerFormat.decodeCommand(entry));
             state = transition.state();

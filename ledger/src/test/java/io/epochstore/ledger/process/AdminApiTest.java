@@ -43,6 +43,11 @@ class AdminApiTest {
                             .at("/nodes/0/state")
                             .asString())
                     .isEqualTo("ACTIVE");
+            assertThat(ledger.sendRequest(follower, "GET", "/v1/seeds", "")
+                            .requireStatus(200)
+                            .get("seeds"))
+                    .hasSize(3);
+            checkVersions(ledger, follower);
             ledger.awaitFresh(follower, "/v1/maintenance-batch?nodes=node-1&max_count=1");
 
             ledger.sendChange(follower, "PATCH", "/v1/settings?reason=test", "{'Lease_Time': '1500ms'}")
@@ -94,6 +99,18 @@ class AdminApiTest {
     private static List<String> listServedRoutes() {
         try (var api = new AdminApi(new AdminContext(null, null, null, null, false), _ -> Set.of())) {
             return api.getRouter().listRoutes();
+        }
+    }
+
+    private static void checkVersions(TestLedger ledger, int member) {
+        assertThat(ledger.awaitFresh(member, "/v1/cluster")
+                        .get("cluster_version")
+                        .asInt())
+                .isEqualTo(ProcessVersion.CURRENT.maxVersion());
+        for (JsonNode processes : List.of(
+                ledger.awaitFresh(member, "/v1/nodes").get("nodes"),
+                ledger.awaitFresh(member, "/v1/ledger/members").get("members"))) {
+            assertThat(processes.findValuesAsString("version")).hasSize(3).contains(ProcessVersion.CURRENT.release());
         }
     }
 
