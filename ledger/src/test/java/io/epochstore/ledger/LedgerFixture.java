@@ -190,6 +190,13 @@ public final class LedgerFixture {
         applyCommand(new Command.ChangeFullness(0, true, incarnations));
     }
 
+    /** Commits that the node has space again, namely the capacity that its partitions do not use. */
+    public void clearFullness(String name) {
+        freeBytesByName.remove(name);
+        applyCommand(new Command.ChangeFullness(
+                0, false, new TreeMap<>(Map.of(getNode(name).id(), getNode(name).incarnation()))));
+    }
+
     public void addNodes(List<String> names) {
         runOperation(OperationType.ADD, names.toArray(String[]::new));
     }

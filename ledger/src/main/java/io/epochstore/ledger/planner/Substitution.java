@@ -9,6 +9,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.SafetyCheck;
+import java.util.function.IntPredicate;
 
 /** Keeps a partition writable while members are away or full, and moves no stored data unless fewer than two copies are live. */
 final class Substitution {
@@ -98,25 +99,30 @@ final class Substitution {
     /** Orders a substitute's backfill if the partition is short of copies, or if an operation waits for it to settle. */
     private void planSubstitutes(int partition) {
         Assignment assignment = layout.getAssignment(partition);
+        // A saved blob that a full home lacks has two other copies, unless one of them is on an absent home.
+        boolean areHomesLive = layout.getState().partitionRecords().get(partition).homeIds().stream()
+                .allMatch(layout::isLive);
+        IntPredicate isCopy = id -> layout.isLive(id) && (areHomesLive || !layout.isFull(id));
         int copyCount = 0;
         int deferredSlot = NO_SLOT;
         for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
             int memberId = layout.getMemberId(partition, slot);
+            int homeId = layout.getHomeId(partition, slot);
             // A member that is catching up counts: a backfill would not give a second copy any sooner.
-            if (canHoldAllBlobs(layout.getHomeId(partition, slot))
-                    || (canHoldAllBlobs(memberId) && !assignment.isDeferred(memberId))) {
+            if (isCopy.test(homeId) || (isCopy.test(memberId) && !assignment.isDeferred(memberId))) {
                 copyCount++;
-            } else if (layout.isAvailable(memberId) && !layout.isFull(memberId)) {
+            }
+            boolean isHomeAway = !layout.isLive(homeId) || layout.isFull(homeId);
+            if (isHomeAway
+                    && assignment.isDeferred(memberId)
+                    && layout.isAvailable(memberId)
+                    && !layout.isFull(memberId)) {
                 deferredSlot = slot;
             }
         }
         if (deferredSlot != NO_SLOT && (copyCount < SafetyCheck.MIN_LIVE_COPIES || isSettlingAwaited(partition))) {
             plan.addMove(Move.Kind.BACKFILL, partition, deferredSlot, layout.getMemberId(partition, deferredSlot));
         }
-    }
-
-    private boolean canHoldAllBlobs(int nodeId) {
-        return layout.isLive(nodeId) && !layout.isFull(nodeId);
     }
 
     /** Whether a previous set holds up a declared loss, a release, or the drain of a node that has already been replaced. */

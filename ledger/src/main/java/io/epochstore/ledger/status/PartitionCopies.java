@@ -46,12 +46,8 @@ final class PartitionCopies {
         blobCount = isServedWhole ? namedBlobCount : observation.partitionBlobCounts()[partition];
         byteCount = isServedWhole ? namedByteCount : observation.partitionBytes()[partition];
 
-        int copies = Math.min(
-                countAssignedCopies(node -> isUpToDate(node, namedBlobCount) && !node.isDamaged(partition)),
-                countStoredCopies(isCovered ? findBaselineBlobCount() : blobCount));
-        // Members that have restarted are no full holders yet, but a cover holds every saved blob.
-        boolean isReadable = copies == 0 && isCovered && findMaximum(this::countHeldBlobs) == blobCount;
-        minCopies = isReadable && !holders.isEmpty() ? 1 : copies;
+        // Without a cover, a saved blob may be in no usage report and on no serving node.
+        minCopies = isCovered ? countCommonCopies(namedBlobCount) : 0;
     }
 
     /** Returns the number of live copies that every blob has, at most 3. */
@@ -87,6 +83,15 @@ final class PartitionCopies {
                 holders.add(node);
             }
         }
+    }
+
+    private int countCommonCopies(long namedBlobCount) {
+        int copies = Math.min(
+                countAssignedCopies(node -> isUpToDate(node, namedBlobCount) && !node.isDamaged(partition)),
+                countStoredCopies(findBaselineBlobCount()));
+        // Members that have restarted are no full holders yet, but a cover holds every saved blob.
+        boolean isReadable = !holders.isEmpty() && findMaximum(this::countHeldBlobs) == blobCount;
+        return Math.max(copies, isReadable ? 1 : 0);
     }
 
     /** Whether the node holds what the map expects of it. One that is not a full holder is expected to lag. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,15 +58,23 @@ class FullNodeTest {
     void addedNodesFreeSpaceOnEveryFullNodeAndCopyOnlyTheirShare() {
         fixture.fillNodes(ALL_NAMES);
 
-        fixture.addNodes(fixture.registerNodes(3, 3));
-
-        for (String name : ALL_NAMES) {
-            int nodeId = fixture.getNode(name).id();
-            assertThat(fixture.getMap().assignments().stream()
-                            .filter(assignment -> assignment.namesNode(nodeId))
-                            .count())
-                    .isLessThan(100);
+        fixture.submitOperation(OperationType.ADD, fixture.registerNodes(3, 3).toArray(String[]::new));
+        for (int round = 0; round < 200; round++) {
+            fixture.applyPlan();
+            fixture.syncNodes();
+            Stream.of(ALL_NAMES).filter(name -> countPartitions(name) < 126).forEach(fixture::clearFullness);
         }
-        assertThat(fixture.copyCount).isBetween(240, 270);
+        fixture.runUntilIdle();
+
+        assertThat(ALL_NAMES).allMatch(name -> countPartitions(name) < 90);
+        assertThat(fixture.isSettled()).isTrue();
+        assertThat(fixture.copyCount).isLessThan(256 * 11 / 10);
+    }
+
+    private long countPartitions(String name) {
+        int nodeId = fixture.getNode(name).id();
+        return fixture.getMap().assignments().stream()
+                .filter(assignment -> assignment.namesNode(nodeId))
+                .count();
     }
 }
