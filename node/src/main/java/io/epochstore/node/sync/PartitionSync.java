@@ -75,7 +75,7 @@ final class PartitionSync {
     /** The epoch of the report that the map does not reflect yet, or 0. */
     private long reportEpoch;
 
-    /** Whether the round has pulled a full holder, and that counts without a cover. */
+    /** Whether the round has made this node a full holder, and that counts without a cover. */
     private boolean hasUncoveredReport;
 
     PartitionSync(int partition, int selfId, Assignment assignment) {
@@ -163,13 +163,24 @@ final class PartitionSync {
         }
         pulledSourceIds.add(sourceId);
         if (!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)) {
-            hasUncoveredReport |= assignment.isFullHolder(sourceId)
+            hasUncoveredReport |= completesFullCopy(sourceId)
                     && ReportRule.isUncoveredReportRelevant(map, assignment, selfId, roundEpoch);
             return false;
         }
         reportEpoch = roundEpoch;
         roundEpoch = 0;
         return true;
+    }
+
+    /**
+     * Whether pulling {@code sourceId} alone makes this node a full holder. After all running members have restarted, none is
+     * a full holder. Two with a retained epoch then have one's data between them, since only one of their disks can be old.
+     */
+    private boolean completesFullCopy(int sourceId) {
+        return assignment.isFullHolder(sourceId)
+                || (sourceId != selfId
+                        && assignment.getRetainedEpoch(selfId) > 0
+                        && assignment.getRetainedEpoch(sourceId) > 0);
     }
 
     Collection<Source> listSources() {

@@ -66,9 +66,9 @@ class DamagedCopyTest extends SyncTestBase {
         waitUntil(this::isAbsentEverywhere);
         saveBlob();
 
-        restartNode(0);
-        runSeconds(5);
         corruptAndReadCopies(0, 1, 2);
+        runSeconds(5);
+        restartNode(0);
         runSeconds(60);
 
         assertThat(List.of(0, 1, 2)).allMatch(nodeId -> getCopyState(nodeId) == CopyState.DAMAGED);
