@@ -97,13 +97,8 @@ public final class StorageNode implements RequestHandler {
 
         uploads = new UploadRegistry(context);
         sync = new SyncService(context, uploads::isReceiving, heartbeats::sendSoon);
-        registrar = new Registrar(
-                context,
-                config,
-                directory,
-                majorityCheck,
-                _ -> stopNode("the data directory belongs to a retired node; erase it to join as a new node"),
-                this::stopNode);
+        var retirement = new Retirement(context, sync, config.profile().endpoint(), this::stopNode);
+        registrar = new Registrar(context, config, directory, majorityCheck, retirement::startHandover, this::stopNode);
 
         controlHandler = new ControlHandler(context, registrar);
         readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
@@ -241,9 +236,9 @@ public final class StorageNode implements RequestHandler {
                     getStatistics(),
                     partitionUsage,
                     sync.listUnavailableDigests(),
-                    List.of(),
+                    sync.listHolderReports(),
                     context.store().listDamagedPartitions(),
-                    List.of());
+                    sync.listLaggingPartitions());
         }
 
         @Override

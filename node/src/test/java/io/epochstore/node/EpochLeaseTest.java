@@ -1,0 +1,149 @@
+package io.epochstore.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.settings.Settings;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that may have missed an epoch gives no evidence that depends on having the newest one (P6, P9). */
+class EpochLeaseTest extends NodeTestBase {
+    private static final Duration LEASE_DURATION = Duration.ofSeconds(2);
+
+    @Test
+    void losesItsLeaseWithoutTheLedgersMajority() {
+        network.isolate(ScriptedLedger.MEMBERS.get(0));
+        for (int index = 0; index < 50; index++) {
+            scheduler.runFor(Duration.ofMillis(100));
+            assertLease(true);
+        }
+
+        network.isolate(ScriptedLedger.MEMBERS.get(1));
+        scheduler.runFor(LEASE_DURATION);
+        assertLease(false);
+
+        network.reconnect(ScriptedLedger.MEMBERS.get(1));
+        scheduler.runFor(LEASE_DURATION);
+        assertLease(true);
+    }
+
+    @Test
+    void hasNoLeaseWhileItLacksTheLedgersEpoch() {
+        failNodeWithoutItsKnowledge(0);
+        scheduler.runFor(LEASE_DURATION);
+        assertLease(false);
+    }
+
+    @Test
+    void hasNoLeaseAndProbesRarelyWhileTheLedgerHasUnappliedEntries() {
+        ledger.unappliedEntryCount = 1;
+        ledger.probeCount = 0;
+        scheduler.runFor(LEASE_DURATION);
+        assertLease(false);
+        assertThat(ledger.probeCount).isLessThan(50 * nodes.size());
+    }
+
+    @Test
+    void answersFromBeforeAPauseRenewNoLease() {
+        network.setMessageFilter((source, target, message) -> {
+            if (message instanceof Response.ProbeAck && target.equals(getEndpoint(0))) {
+                loops.getFirst().pause();
+            }
+            return false;
+        });
+        waitUntil(loops.getFirst()::isPaused);
+        scheduler.runFor(LEASE_DURATION);
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        List<Response> responses = sendRequest(0, new ReadInline(firstEpoch, DIGEST));
+        scheduler.runFor(Duration.ofMillis(10));
+        loops.getFirst().resume();
+
+        assertThat(awaitResponse(responses)).isEqualTo(new Absent(firstEpoch, false));
+    }
+
+    @Test
+    void refusesAWriteBelowItsLossEpoch() {
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        failNodeWithoutItsKnowledge(1);
+        waitUntil(() -> holds(1, DIGEST));
+
+        assertFailure(call(1, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.UNAVAILABLE);
+        assertFailure(call(1, new Commit(firstEpoch, DIGEST, 0)), ErrorCode.UNAVAILABLE);
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+    }
+
+    @Test
+    void refusesAWriteThatWaitedForItsDiskWhileTheNodeFailed() {
+        diskLatency = Duration.ofMillis(100);
+        List<Response> responses = sendRequest(1, new Put(firstEpoch, DIGEST, CONTENT));
+        scheduler.runFor(Duration.ofMillis(50));
+        loops.get(1).pause();
+        failNodeWithoutItsKnowledge(1);
+        scheduler.runFor(LEASE_DURATION);
+        loops.get(1).resume();
+
+        assertFailure(awaitResponse(responses), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void leaseTimeNeverOutlastsTheEpochLease() {
+        long epoch = ledger.getEpoch() + 1;
+        Settings settings = Settings.DEFAULTS.withValue("lease_time", "60s");
+        ledger.publishDelta(new MapDelta(epoch, List.of(), List.of(), List.of(), settings, null, 0));
+        scheduler.runFor(LEASE_DURATION);
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        assertThat(call(1, new Put(epoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+
+        loops.get(1).pause();
+        scheduler.runFor(LEASE_DURATION);
+        loops.get(1).resume();
+        assertFailure(call(1, new Put(epoch, DIGEST, CONTENT)), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
+    void acknowledgesWithoutALeaseOnlyTheCopiesFromBeforeItsEnd() {
+        byte[] lateContent = "frame-0002".getBytes(UTF_8);
+        Digest lateDigest = Digest.compute(lateContent);
+        List<Integer> nodeIds = List.of(1, 2);
+        nodeIds.forEach(nodeId -> call(nodeId, new Put(firstEpoch, DIGEST, CONTENT)));
+        nodeIds.forEach(this::failNodeWithoutItsKnowledge);
+        scheduler.runFor(LEASE_DURATION);
+
+        // The refused write is stored nevertheless, and sync copies it.
+        call(1, new Put(firstEpoch, lateDigest, lateContent));
+        waitUntil(() -> holds(2, lateDigest));
+        scheduler.runFor(LEASE_DURATION);
+
+        for (int nodeId : nodeIds) {
+            assertThat(call(nodeId, new CheckDigests(firstEpoch, List.of(DIGEST, lateDigest), false)))
+                    .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
+        }
+    }
+
+    private void failNodeWithoutItsKnowledge(int nodeId) {
+        network.setMessageFilter((source, target, message) -> message instanceof Response.MapUpdate);
+        ledger.publishNode(
+                ledger.getMap().getNode(nodeId).withHealth(NodeHealth.FAILED).withLoss(ledger.getEpoch() + 1, true));
+    }
+
+    private void assertLease(boolean expectedHasLease) {
+        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, expectedHasLease));
+        assertThat(call(0, new CheckDigests(firstEpoch, List.of(DIGEST), false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ABSENT), expectedHasLease));
+    }
+}
