@@ -1,5 +1,6 @@
 package io.epochstore.simulator;
 
+import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -74,7 +75,7 @@ final class RoutineWork {
                                         .contains(node.id()));
                 machine.stop(environment.pickElement(List.of(StorageMachine.StopKind.values())));
                 environment.scheduler.runFor(Duration.ofNanos(environment.drawNanos(100, 5000)));
-                machine.start();
+                machine.installRelease(Releases.NEXT); machine.start();
                 submitUntilState(OperationType.RESUME, node, state -> state == NodeState.ACTIVE);
             }
         }

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.check;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
@@ -70,7 +71,7 @@ public final class LedgerChecker implements ClusterListener {
 
         if (delta != null && oldMap.hasPlacement()) {
             delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
-            checkRemovedNodes(map);
+            checkRemovedNodes(map); checkVersions(transition.state());
         }
     }
 
@@ -137,7 +138,14 @@ public final class LedgerChecker implements ClusterListener {
         return members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
     }
 
-    private static void checkRemovedNodes(ClusterMap map) {
+    private void checkVersions(LedgerState state) {
+ cluster.streamNodes().forEach(node -> {
+  ProcessVersion version = Objects.requireNonNull(state.getNodeRecord(node.id()).version());
+  Invariant.COMPATIBLE_VERSION.require(version.supportsVersion(state.map().clusterVersion()), () -> version.describeMismatch(node.name(), state.map().clusterVersion()));
+ });
+ }
+
+ private static void checkRemovedNodes(ClusterMap map) {
         for (NodeInfo node : map.nodes()) {
             if (node.state() == NodeState.DRAINED || node.state() == NodeState.RETIRED) {
                 Invariant.SAFE_REMOVAL.require(

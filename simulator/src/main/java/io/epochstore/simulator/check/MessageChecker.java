@@ -162,7 +162,7 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
 
     private void checkLease(StorageMachine machine, long epoch, boolean hasLease) {
         Invariant.EPOCH_LEASE.require(
-                !hasLease || epoch == 0 || wasNewestSince(epoch, cluster.environment.readNanos() - MAX_LEASE_NANOS),
+                !hasLease || wasNewestSince(epoch, cluster.environment.readNanos() - MAX_LEASE_NANOS),
                 () -> "%s claims a lease on epoch=%d, which ended over 2 s ago".formatted(machine, epoch));
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.check;
 
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;

@@ -23,7 +23,9 @@ public enum Invariant {
     SAFE_REMOVAL,
     /** Promise 5: no acknowledgment without the ledger's majority. */
     MAJORITY_CHECK,
-    /** P2 and P3: no write is accepted in an epoch that the replica has left. */
+    /** Every registered node supports the committed version. */
+ COMPATIBLE_VERSION,
+ /** P2 and P3: no write is accepted in an epoch that the replica has left. */
     FENCE,
     /** P4: one replacement at a time. */
     REPLACEMENT_GATE,

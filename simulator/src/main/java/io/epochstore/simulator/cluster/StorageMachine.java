@@ -1,5 +1,6 @@
 package io.epochstore.simulator.cluster;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeConfig;
@@ -41,7 +42,7 @@ public final class StorageMachine {
     private double minDiskMillis = MIN_DISK_MILLIS;
     private double maxDiskMillis = MAX_DISK_MILLIS;
     private long wallClockOffsetMillis;
-    private long processStartNanos;
+    private ProcessVersion release = ProcessVersion.CURRENT; private long processStartNanos;
     private long stopNanos = -1;
     private long stopEpoch;
 
@@ -140,8 +141,7 @@ public final class StorageMachine {
         }
         SimulatedTransport transport = environment.network.attach(getEndpoint(), loop);
         Gossip gossip = new Gossip(config.clusterId(), getName(), loop, transport);
-        StorageNode node = new StorageNode(
-                config, loop, transport, new DeletionInterceptor(cluster, this, store).createProxy(), gossip);
+        StorageNode node = new StorageNode(new NodeConfig(config.clusterId(), config.profile(), config.ledgerSeeds(), config.cacheBytes(), release), loop, transport, new DeletionInterceptor(cluster, this, store).createProxy(), gossip);
         process = new NodeProcess(loop, store, node);
         processStartNanos = environment.readNanos();
 
@@ -177,7 +177,10 @@ public final class StorageMachine {
         start();
     }
 
-    /** Stops the process and exchanges the data directory with its backup, so a second call undoes the first. */
+    /** Stops the process. Later starts run {@code newRelease}. */
+ public void installRelease(ProcessVersion newRelease) { stop(StopKind.KILL); release = newRelease; }
+
+/** Stops the process and exchanges the data directory with its backup, so a second call undoes the first. */
     public void restoreBackup() {
         stop(StopKind.KILL);
         directory.restoreBackup();
@@ -240,15 +243,15 @@ public final class StorageMachine {
         }
     }
 
-    /** Only a retired directory, or one of two processes of a name, may end by itself. */
+    /** Only a retired directory, an incompatible release, or one of two processes of a name may end by itself. */
     private void handleFatalError(String message) {
         Invariant.NO_CRASH.require(
-                cluster.isRetired(this)
+                cluster.isRetired(this) || !release.supportsVersion(cluster.getMap().clusterVersion())
                         || cluster.streamAllMachines()
                                 .anyMatch(other ->
                                         !other.equals(this) && other.getName().equals(getName())),
                 () -> "%s ended: %s".formatted(this, message));
-        environment.countPath(cluster.isRetired(this) ? "node.exit_after_retirement" : "node.exit_as_duplicate");
+        environment.countPath(cluster.isRetired(this) ? "node.exit_after_retirement" : "node.exit_after_refusal");
         stop(StopKind.KILL);
     }
 }

@@ -89,7 +89,8 @@ public final class FaultInjector {
             case TOTAL_POWER_LOSS -> processes.cutAllPower();
             case STOP_SAFE_NODE -> processes.stopSafeNodes();
             case START_RETIRED_NODE -> runOnce(processes::startRetiredNodes);
-            case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
+            case CHANGE_RELEASE -> processes.changeRelease(victim);
+ case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
             case PAUSE_CLIENT ->
                 ProcessFaults.pauseLoop(environment.pickElement(clients).getLoop());
             case ISOLATE_NODE -> network.isolateMachine(victim);

@@ -1,5 +1,7 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.ledger.view.AdvisedRequest;
+import java.util.stream.Stream;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
@@ -10,7 +12,6 @@ import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.OperationView;
-import io.epochstore.simulator.check.AdvisedRequest;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.check.LedgerChecker;
 import io.epochstore.simulator.check.Traces;
@@ -63,8 +64,7 @@ public final class Operator {
 
     static List<AdvisedRequest> listAdvice(ClusterView view) {
         return view.checks().stream()
-                .filter(check -> check.code().equals("NO_COVER"))
-                .map(check -> new AdvisedRequest(OperationType.DECLARE_LOSS, check.nodes(), List.of()))
+                .flatMap(check -> Stream.ofNullable(check.request()))
                 .distinct()
                 .toList();
     }

@@ -1,5 +1,7 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.simulator.cluster.Cluster;
@@ -56,7 +58,14 @@ final class ProcessFaults {
         cluster.listMachines().stream().filter(cluster::isRetired).forEach(StorageMachine::restart);
     }
 
-    /** In the end the operator keeps either one of the two machines. */
+    /** Runs any release, and in the end a compatible one. */
+ Runnable changeRelease(StorageMachine victim) {
+  victim.installRelease(environment.pickElement(List.of(Releases.NEXT, Releases.INCOMPATIBLE)));
+  victim.start();
+  return () -> { victim.installRelease(environment.pickElement(List.of(Releases.NEXT, ProcessVersion.CURRENT))); victim.start(); };
+ }
+
+ /** In the end the operator keeps either one of the two machines. */
     Runnable duplicateProcess(StorageMachine original) {
         if (cluster.isDuplicated(original)) {
             return () -> {};

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
@@ -7,7 +8,6 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.simulator.check.AdvisedRequest;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;

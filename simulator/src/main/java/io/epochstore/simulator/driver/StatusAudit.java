@@ -1,7 +1,7 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.simulator.check.AdvisedRequest;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Invariant;
