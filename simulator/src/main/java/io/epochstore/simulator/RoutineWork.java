@@ -1,6 +1,5 @@
 package io.epochstore.simulator;
 
-import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -10,6 +9,7 @@ import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.Invariant;
+import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Fault;
 import io.epochstore.simulator.driver.FaultInjector;
@@ -75,7 +75,8 @@ final class RoutineWork {
                                         .contains(node.id()));
                 machine.stop(environment.pickElement(List.of(StorageMachine.StopKind.values())));
                 environment.scheduler.runFor(Duration.ofNanos(environment.drawNanos(100, 5000)));
-                machine.installRelease(Releases.NEXT); machine.start();
+                machine.installRelease(Releases.NEXT);
+                machine.start();
                 submitUntilState(OperationType.RESUME, node, state -> state == NodeState.ACTIVE);
             }
         }

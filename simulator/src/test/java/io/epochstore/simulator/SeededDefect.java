@@ -1,19 +1,17 @@
 package io.epochstore.simulator;
 
+import java.util.List;
 import java.util.Optional;
 
 /** Mistakes that an implementation of the protocol could plausibly make. The simulator must notice each. */
 enum SeededDefect {
     NO_FENCE("node.replica.WriteHandler", "if (epoch < view.getReportedEpoch())", "if (false)"),
     ACKNOWLEDGMENT_BEFORE_FSYNC(
-            "node.replica.WriteHandler",
-            "majorityCheck.awaitMajority(acknowledgment);",
-            "majorityCheck.awaitMajority(ok -> { acknowledgment.complete(ok); acknowledgment.countCompletion(); });"),
+            "node.replica.WriteAcknowledger",
+            "return acknowledgment;",
+            "acknowledgment.accept(WriteResult.OK); return _ -> {};"),
     NO_FSYNC("store.ActiveSegment", "file.write(position, parts); file.sync();", "file.write(position, parts);"),
-    NO_MAJORITY_CHECK(
-            "node.replica.WriteHandler",
-            "majorityCheck.awaitMajority(acknowledgment);",
-            "acknowledgment.complete(true);"),
+    NO_MAJORITY_CHECK("node.replica.WriteAcknowledger", "if (lease.useWriteLease())", "if (true)"),
     ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
             "client.operation.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
     NOT_FOUND_FROM_ONE_REPLICA(
@@ -34,23 +32,47 @@ enum SeededDefect {
             "node.sync.LogServer",
             "context.store().awaitWrites(() -> responder.accept(readPages(",
             "context.loop().execute(() -> responder.accept(readPages("),
-    RELEASE_WITHOUT_CONFIRMATION(
-            "node.sync.Releaser", "if (page.entries().isEmpty() && page.isAtEnd())", "if (page.isAtEnd())"),
+    RELEASE_WITHOUT_CONFIRMATION("node.sync.ReleaseCheck", "if (!page.entries().isEmpty())", "if (false)"),
     EPOCH_REPORTED_BEFORE_REGISTRATION(
             "node.membership.LocalView", "return self == null ? 0 : history.getEpoch();", "return history.getEpoch();"),
-    RESTART_KEEPS_SYNCED_EPOCH("ledger.state.Registration", "!registeredIds.contains(entry.nodeId())", "true"),
+    RESTART_KEEPS_SYNCED_EPOCH(
+            "ledger.state.Registration",
+            "Assignments.replaceEpoch(assignment.syncedEpochs(), nodeId, 0)",
+            "assignment.syncedEpochs()"),
     NO_REPLACEMENT_GATE("ledger.state.ReplacementGate", "return gate == null ||", "return true ||"),
     SAFE_TO_STOP_WITH_ONE_COPY("ledger.state.SafetyCheck", "return count >= MIN_LIVE_COPIES;", "return count >= 1;"),
-    ADMISSION_WITHOUT_PROBES("ledger.state.SafetyCheck", "&& evidence.hasResponded(map.getNode(id))", "");
+    ADMISSION_WITHOUT_PROBES("ledger.state.RemovalAdmission", "&& evidence.hasResponded(node)", ""),
+    COVER_OMITS_FAILED_MEMBER("core.map.CoverRule", "&& canOmitLost", ""),
+    DUPLICATE_WITHOUT_VERIFICATION(
+            "store.SegmentStore",
+            "duplicateFilter.appendBlob(",
+            "if (getCopyState(digest) == CopyState.DURABLE) callback.accept(WriteResult.OK); else duplicateFilter.appendBlob("),
+    RELEASE_WITHOUT_VERIFICATION(
+            "node.sync.ReleaseConfirmer",
+            "verifier.verifyCopies(unverified, this::isCancelled, this::startRound);",
+            "finish(true);"),
+    NOT_FOUND_WITHOUT_LEASE("client.operation.ReplicaAnswers", "!lacksLease &&", ""),
+    LOST_RECORDS_NOT_REGISTERED("node.membership.Registrar", "context.store().listLostPartitions()", "List.of()"),
+    READ_IGNORES_FORMER_HOLDERS("client.routing.Route", "nodeIds.addAll(assignment.formerHolderIds());", ""),
+    RETIRE_IGNORES_HELD_COPIES(
+            new SourcePatch("ledger.state.RemovalAdmission", "&& hasFormerHolder(partition)", "&& false"),
+            new SourcePatch(
+                    "ledger.state.SafetyCheck",
+                    "map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter)",
+                    "true")),
+    DECLARATION_OUTLIVES_UPLOAD(
+            new SourcePatch("store.LossDeclarations", "&& copy.sequence() == sequence", ""),
+            new SourcePatch("store.LossDeclarations", "declaredSequences.remove(digest) != null", "false"));
 
-    private final String className;
-    private final String original;
-    private final String replacement;
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<SourcePatch> patches;
 
     SeededDefect(String className, String original, String replacement) {
-        this.className = className;
-        this.original = original;
-        this.replacement = replacement;
+        this(new SourcePatch(className, original, replacement));
+    }
+
+    SeededDefect(SourcePatch... patches) {
+        this.patches = List.of(patches);
     }
 
     /** Returns the counterexample that exposes a defect for which random runs may need many seeds. */
@@ -69,7 +91,7 @@ enum SeededDefect {
                 });
     }
 
-    SourcePatch getPatch() {
-        return new SourcePatch(className, original, replacement);
+    List<SourcePatch> listPatches() {
+        return patches;
     }
 }

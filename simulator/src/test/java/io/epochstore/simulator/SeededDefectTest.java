@@ -45,7 +45,7 @@ class SeededDefectTest {
     @EnumSource
     @SuppressWarnings("unchecked")
     void findsDefect(SeededDefect defect, @TempDir Path outputDirectory) throws Exception {
-        ClassLoader loader = defect.getPatch().createClassLoader(outputDirectory);
+        ClassLoader loader = SourcePatch.createClassLoader(defect.listPatches(), outputDirectory);
         var search = (Function<Optional<String>, Optional<String>>)
                 loader.loadClass(Search.class.getName()).getConstructor().newInstance();
 

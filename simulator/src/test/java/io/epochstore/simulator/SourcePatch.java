@@ -6,6 +6,9 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,20 +24,16 @@ record SourcePatch(String className, String original, String replacement) {
     private static final String ROOT_PACKAGE = "io.epochstore.";
     private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
-    /** Compiles the patched class into {@code outputDirectory}, and returns a loader with a new copy of all classes. */
-    ClassLoader createClassLoader(Path outputDirectory) throws IOException {
-        Path source = Path.of(
-                "..",
-                className.substring(0, className.indexOf('.')),
-                "src/main/java",
-                toPath(ROOT_PACKAGE + className) + ".java");
-        Path patchedSource = outputDirectory.resolve(source.getFileName());
-        Files.writeString(patchedSource, applyTo(Files.readString(source)));
+    /** Compiles the patched classes into {@code outputDirectory}, and returns a loader with a new copy of all classes. */
+    static ClassLoader createClassLoader(List<SourcePatch> patches, Path outputDirectory) throws IOException {
+        Set<String> arguments = new LinkedHashSet<>(List.of("-proc:none", "-d", outputDirectory.toString()));
+        for (SourcePatch patch : patches) {
+            arguments.add(patch.writeSource(outputDirectory).toString());
+        }
         ByteArrayOutputStream messages = new ByteArrayOutputStream();
-        String[] arguments = {"-proc:none", "-d", outputDirectory.toString(), patchedSource.toString()};
-        if (ToolProvider.getSystemJavaCompiler().run(null, messages, messages, arguments) != 0) {
-            throw new AssertionError("the patch of %s no longer compiles; update it:%n%s"
-                    .formatted(className, messages.toString(StandardCharsets.UTF_8)));
+        if (ToolProvider.getSystemJavaCompiler().run(null, messages, messages, arguments.toArray(String[]::new)) != 0) {
+            throw new AssertionError(
+                    "a patch no longer compiles; update it:%n%s".formatted(messages.toString(StandardCharsets.UTF_8)));
         }
         return new PatchingLoader(outputDirectory);
     }
@@ -50,6 +49,18 @@ record SourcePatch(String className, String original, String replacement) {
                     .formatted(className, matchCount, original));
         }
         return pattern.matcher(sourceText).replaceFirst(Matcher.quoteReplacement(replacement));
+    }
+
+    /** Continues from the result of an earlier patch of the same class, if {@code outputDirectory} has one. */
+    private Path writeSource(Path outputDirectory) throws IOException {
+        Path source = Path.of(
+                "..",
+                className.substring(0, className.indexOf('.')),
+                "src/main/java",
+                toPath(ROOT_PACKAGE + className) + ".java");
+        Path patchedSource = outputDirectory.resolve(source.getFileName());
+        return Files.writeString(
+                patchedSource, applyTo(Files.readString(Files.exists(patchedSource) ? patchedSource : source)));
     }
 
     private static String toPath(String binaryName) {

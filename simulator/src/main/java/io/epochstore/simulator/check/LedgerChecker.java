@@ -1,6 +1,5 @@
 package io.epochstore.simulator.check;
 
-import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
@@ -8,6 +7,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
@@ -71,7 +71,8 @@ public final class LedgerChecker implements ClusterListener {
 
         if (delta != null && oldMap.hasPlacement()) {
             delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
-            checkRemovedNodes(map); checkVersions(transition.state());
+            checkRemovedNodes(map);
+            checkVersions(transition.state());
         }
     }
 
@@ -139,13 +140,16 @@ public final class LedgerChecker implements ClusterListener {
     }
 
     private void checkVersions(LedgerState state) {
- cluster.streamNodes().forEach(node -> {
-  ProcessVersion version = Objects.requireNonNull(state.getNodeRecord(node.id()).version());
-  Invariant.COMPATIBLE_VERSION.require(version.supportsVersion(state.map().clusterVersion()), () -> version.describeMismatch(node.name(), state.map().clusterVersion()));
- });
- }
+        cluster.streamNodes().forEach(node -> {
+            ProcessVersion version =
+                    Objects.requireNonNull(state.getNodeRecord(node.id()).version());
+            Invariant.COMPATIBLE_VERSION.require(
+                    version.supportsVersion(state.map().clusterVersion()),
+                    () -> version.describeMismatch(node.name(), state.map().clusterVersion()));
+        });
+    }
 
- private static void checkRemovedNodes(ClusterMap map) {
+    private static void checkRemovedNodes(ClusterMap map) {
         for (NodeInfo node : map.nodes()) {
             if (node.state() == NodeState.DRAINED || node.state() == NodeState.RETIRED) {
                 Invariant.SAFE_REMOVAL.require(

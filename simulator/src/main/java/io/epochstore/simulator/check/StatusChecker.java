@@ -1,9 +1,9 @@
 package io.epochstore.simulator.check;
 
-import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.simulator.cluster.Cluster;

@@ -40,8 +40,8 @@ public final class DataDirectory {
     private final RecordInspector records;
     private final Backup emptyBackup;
 
-/** The lock ID changes with each power loss and each replacement of the files. */
- private final String firstLockId;
+    /** The lock ID changes with each power loss and each replacement of the files. */
+    private final String firstLockId;
 
     /** When a fault last destroyed an intact copy of each blob. */
     private final Map<Digest, Long> destructionNanos = new HashMap<>();
@@ -54,7 +54,7 @@ public final class DataDirectory {
 
     private @Nullable BlobStore store;
     private @Nullable UUID storeId;
-    
+
     private Backup backup;
 
     /** When the last failures of opens and reads ended, or {@link Long#MAX_VALUE} while they last. */
@@ -66,7 +66,8 @@ public final class DataDirectory {
         this.nodeName = nodeName;
         disk = new SimulatedDisk(environment.scheduler.splitRandom());
         records = new RecordInspector(environment, disk, cluster.corruptHeaders);
-        firstLockId = disk.getLockId(); emptyBackup = new Backup(disk.takeSnapshot(), null, Set.of(), Map.of());
+        firstLockId = disk.getLockId();
+        emptyBackup = new Backup(disk.takeSnapshot(), null, Set.of(), Map.of());
         backup = emptyBackup;
     }
 
@@ -166,7 +167,7 @@ public final class DataDirectory {
         BlobStore opened = SegmentStore.open(
                 disk, loop, StoreExecutors.of(executor), StoreOptions.createTiny(Cluster.CLUSTER_ID, nodeName));
         store = opened;
-        
+
         storeId = opened.getStoreId();
         for (Digest digest : closedDigests) {
             if (hasCopy(digest)) {
@@ -185,12 +186,15 @@ public final class DataDirectory {
             environment.countPath(isReported ? "disk.reported_record_loss" : "disk.record_loss_before_checkpoint");
             reportFault(digest::equals, isReported ? CopyFault.DETECTED_LOSS : CopyFault.UNDETECTED_LOSS);
         }
- List<Integer> lostPartitions = opened.listLostPartitions();
- if (!lostPartitions.isEmpty()) {
-   Invariant.UNATTENDED.require(!damagedSequences.isEmpty() || hadReadFailuresSince(0), () -> "%s reports lostPartitions=%s without any damage".formatted(nodeName, lostPartitions));
-   reportFault(digest -> lostPartitions.contains(cluster.getMap().getPartition(digest)), CopyFault.DETECTED_LOSS);
- }
- return opened;
+        List<Integer> lostPartitions = opened.listLostPartitions();
+        if (!lostPartitions.isEmpty()) {
+            Invariant.UNATTENDED.require(
+                    !damagedSequences.isEmpty() || hadReadFailuresSince(0),
+                    () -> "%s reports lostPartitions=%s without any damage".formatted(nodeName, lostPartitions));
+            reportFault(
+                    digest -> lostPartitions.contains(cluster.getMap().getPartition(digest)), CopyFault.DETECTED_LOSS);
+        }
+        return opened;
     }
 
     void closeStore() {

@@ -24,8 +24,8 @@ public enum Invariant {
     /** Promise 5: no acknowledgment without the ledger's majority. */
     MAJORITY_CHECK,
     /** Every registered node supports the committed version. */
- COMPATIBLE_VERSION,
- /** P2 and P3: no write is accepted in an epoch that the replica has left. */
+    COMPATIBLE_VERSION,
+    /** P2 and P3: no write is accepted in an epoch that the replica has left. */
     FENCE,
     /** P4: one replacement at a time. */
     REPLACEMENT_GATE,

@@ -1,8 +1,8 @@
 package io.epochstore.simulator.cluster;
 
-import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.NodeConfig;
 import io.epochstore.node.StorageNode;
 import io.epochstore.node.gossip.Gossip;
@@ -42,7 +42,8 @@ public final class StorageMachine {
     private double minDiskMillis = MIN_DISK_MILLIS;
     private double maxDiskMillis = MAX_DISK_MILLIS;
     private long wallClockOffsetMillis;
-    private ProcessVersion release = ProcessVersion.CURRENT; private long processStartNanos;
+    private ProcessVersion release = ProcessVersion.CURRENT;
+    private long processStartNanos;
     private long stopNanos = -1;
     private long stopEpoch;
 
@@ -141,7 +142,13 @@ public final class StorageMachine {
         }
         SimulatedTransport transport = environment.network.attach(getEndpoint(), loop);
         Gossip gossip = new Gossip(config.clusterId(), getName(), loop, transport);
-        StorageNode node = new StorageNode(new NodeConfig(config.clusterId(), config.profile(), config.ledgerSeeds(), config.cacheBytes(), release), loop, transport, new DeletionInterceptor(cluster, this, store).createProxy(), gossip);
+        StorageNode node = new StorageNode(
+                new NodeConfig(
+                        config.clusterId(), config.profile(), config.ledgerSeeds(), config.cacheBytes(), release),
+                loop,
+                transport,
+                new DeletionInterceptor(cluster, this, store).createProxy(),
+                gossip);
         process = new NodeProcess(loop, store, node);
         processStartNanos = environment.readNanos();
 
@@ -178,9 +185,12 @@ public final class StorageMachine {
     }
 
     /** Stops the process. Later starts run {@code newRelease}. */
- public void installRelease(ProcessVersion newRelease) { stop(StopKind.KILL); release = newRelease; }
+    public void installRelease(ProcessVersion newRelease) {
+        stop(StopKind.KILL);
+        release = newRelease;
+    }
 
-/** Stops the process and exchanges the data directory with its backup, so a second call undoes the first. */
+    /** Stops the process and exchanges the data directory with its backup, so a second call undoes the first. */
     public void restoreBackup() {
         stop(StopKind.KILL);
         directory.restoreBackup();
@@ -246,7 +256,8 @@ public final class StorageMachine {
     /** Only a retired directory, an incompatible release, or one of two processes of a name may end by itself. */
     private void handleFatalError(String message) {
         Invariant.NO_CRASH.require(
-                cluster.isRetired(this) || !release.supportsVersion(cluster.getMap().clusterVersion())
+                cluster.isRetired(this)
+                        || !release.supportsVersion(cluster.getMap().clusterVersion())
                         || cluster.streamAllMachines()
                                 .anyMatch(other ->
                                         !other.equals(this) && other.getName().equals(getName())),

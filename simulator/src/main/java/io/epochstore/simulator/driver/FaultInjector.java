@@ -90,7 +90,7 @@ public final class FaultInjector {
             case STOP_SAFE_NODE -> processes.stopSafeNodes();
             case START_RETIRED_NODE -> runOnce(processes::startRetiredNodes);
             case CHANGE_RELEASE -> processes.changeRelease(victim);
- case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
+            case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
             case PAUSE_CLIENT ->
                 ProcessFaults.pauseLoop(environment.pickElement(clients).getLoop());
             case ISOLATE_NODE -> network.isolateMachine(victim);

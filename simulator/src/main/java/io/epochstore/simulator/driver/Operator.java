@@ -1,7 +1,5 @@
 package io.epochstore.simulator.driver;
 
-import io.epochstore.ledger.view.AdvisedRequest;
-import java.util.stream.Stream;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
@@ -10,6 +8,7 @@ import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.OperationView;
 import io.epochstore.simulator.check.Checkers;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Sends requests to the ledger's admin interface. */
 public final class Operator {

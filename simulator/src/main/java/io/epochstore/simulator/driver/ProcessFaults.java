@@ -1,12 +1,12 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.LedgerMember;
+import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.SimulatedLoop;
 import java.util.List;
@@ -59,13 +59,16 @@ final class ProcessFaults {
     }
 
     /** Runs any release, and in the end a compatible one. */
- Runnable changeRelease(StorageMachine victim) {
-  victim.installRelease(environment.pickElement(List.of(Releases.NEXT, Releases.INCOMPATIBLE)));
-  victim.start();
-  return () -> { victim.installRelease(environment.pickElement(List.of(Releases.NEXT, ProcessVersion.CURRENT))); victim.start(); };
- }
+    Runnable changeRelease(StorageMachine victim) {
+        victim.installRelease(environment.pickElement(List.of(Releases.NEXT, Releases.INCOMPATIBLE)));
+        victim.start();
+        return () -> {
+            victim.installRelease(environment.pickElement(List.of(Releases.NEXT, ProcessVersion.CURRENT)));
+            victim.start();
+        };
+    }
 
- /** In the end the operator keeps either one of the two machines. */
+    /** In the end the operator keeps either one of the two machines. */
     Runnable duplicateProcess(StorageMachine original) {
         if (cluster.isDuplicated(original)) {
             return () -> {};

@@ -1,12 +1,12 @@
 package io.epochstore.simulator.driver;
 
-import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
+import io.epochstore.ledger.view.AdvisedRequest;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
@@ -90,7 +90,7 @@ public final class Recovery {
                 // The name has joined again and got its retired directory back.
                 machine.wipeDisk();
             } else if (startedRetired.add(machine)) {
-                machine.start();
+                machine.restart();
             }
         }
         for (; usableCount < ReplicaSet.SIZE; usableCount++) {
