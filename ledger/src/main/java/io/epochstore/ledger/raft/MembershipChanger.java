@@ -91,8 +91,7 @@ final class MembershipChanger {
             if (!status.isCaughtUp() && !status.version().supportsVersion(clusterVersion)) {
                 throw new MembershipException(
                         Kind.INVALID_REQUEST,
-                        "member %s runs %s, but the cluster has committed version %d"
-                                .formatted(status.voter().name(), status.version(), clusterVersion));
+                        status.version().describeMismatch(status.voter().name(), clusterVersion));
             }
         }
         return statuses.stream().map(MemberStatus::voter).toList();

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,12 @@ final class Proposer {
     private final RatisReplica replica;
     private final StateChecksums checksums;
     private final LongSupplier reportedNodeEpoch;
+    private final AtomicLong lastCommandIndex = new AtomicLong();
+
+    /** Of the last checksum that {@link #publishChecksums} has committed. */
+    private long publishedTerm;
+
+    private long publishedIndex;
 
     Proposer(RatisReplica replica, StateChecksums checksums, LongSupplier reportedNodeEpoch) {
         this.replica = replica;
@@ -36,7 +44,13 @@ final class Proposer {
 
     /** See {@link RatisReplica#proposeCommand}. Does not block. */
     CompletableFuture<RatisStateMachine.CommandResult> proposeCommand(Command command) {
-        return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findObstacle);
+        return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findObstacle)
+                .thenApply(result -> {
+                    if (!(command instanceof Command.Barrier)) {
+                        lastCommandIndex.accumulateAndGet(result.entry().index(), Math::max);
+                    }
+                    return result;
+                });
     }
 
     /** Returns why this member must decide nothing, or null. May replay the log. */
@@ -55,36 +69,33 @@ final class Proposer {
         }
     }
 
-    /** While this member leads, follows each change of the state with an entry that carries its checksum. Never returns. */
+    /**
+     * While this member leads, follows its commands with an entry that carries their checksum. That includes a command
+     * that changed nothing here, since it may have changed another member's state. Never returns.
+     */
     void publishChecksums() throws InterruptedException {
-        StateChecksum published = null;
-        long publishedTerm = 0;
         while (true) {
-            long elapsedNanos = 0;
-            if (replica.isLeader()) {
-                long startNanos = System.nanoTime();
-                StateChecksum checksum =
-                        checksums.computeChecksum(replica.getApplied().entry().index());
-                elapsedNanos = System.nanoTime() - startNanos;
-                if (checksum != null
-                        && (published == null
-                                || published.value() != checksum.value()
-                                || publishedTerm != replica.getTerm())) {
-                    try {
-                        publishedTerm = proposeCommand(new Command.Barrier())
-                                .get()
-                                .entry()
-                                .term();
-                        published = checksum;
-                    } catch (ExecutionException e) {
-                        LOG.debug("the checksum was not committed", e);
-                    }
-                }
+            boolean isDue = replica.isLeader()
+                    && (publishedTerm != replica.getTerm() || publishedIndex < lastCommandIndex.get());
+            long startNanos = System.nanoTime();
+            StateChecksum checksum = isDue
+                    ? checksums.computeChecksum(replica.getApplied().entry().index())
+                    : null;
+            long pauseNanos = CHECKSUM_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+            if (checksum != null) {
+                publishChecksum(checksum);
             }
-            Thread.sleep(Duration.ofNanos(Math.clamp(
-                    CHECKSUM_PAUSE_FACTOR * elapsedNanos,
-                    MIN_CHECKSUM_INTERVAL.toNanos(),
-                    MAX_CHECKSUM_INTERVAL.toNanos())));
+            TimeUnit.NANOSECONDS.sleep(
+                    Math.clamp(pauseNanos, MIN_CHECKSUM_INTERVAL.toNanos(), MAX_CHECKSUM_INTERVAL.toNanos()));
+        }
+    }
+
+    private void publishChecksum(StateChecksum checksum) throws InterruptedException {
+        try {
+            publishedTerm = proposeCommand(new Command.Barrier()).get().entry().term();
+            publishedIndex = checksum.index();
+        } catch (ExecutionException e) {
+            LOG.debug("{} was not committed", checksum, e);
         }
     }
 }

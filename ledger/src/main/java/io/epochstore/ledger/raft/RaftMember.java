@@ -29,6 +29,7 @@ import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Transition;
+import io.epochstore.ledger.state.VersionGate;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -124,6 +125,7 @@ public final class RaftMember implements Closeable {
         startTask(proposer::publishChecksums);
         startTask(() -> {
             admission.admitMember();
+            VersionGate.checkSupported(replica.getApplied().state().map().clusterVersion());
             completeArchive();
         });
     }

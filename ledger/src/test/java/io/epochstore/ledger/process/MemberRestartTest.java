@@ -91,8 +91,7 @@ class MemberRestartTest {
 
             ledger.startMembers(2, 3);
             for (int member : new int[] {2, 3}) {
-                waitUntil(() ->
-                        assertThat(describeObstacle(ledger, member)).contains("a storage node holds epoch=" + epoch));
+                ledger.waitForObstacle(member, "a storage node holds epoch=" + epoch);
                 assertThat(ledger.sendRequest(member, "GET", "/v1/cluster", "")
                                 .json()
                                 .get("epoch")
@@ -159,7 +158,7 @@ class MemberRestartTest {
     void startsNoLedgerFromEmptyDirectories() throws IOException {
         try (TestLedger ledger = new TestLedger(directory)) {
             ledger.startMembers(1, 2, 3);
-            waitUntil(() -> assertThat(describeObstacle(ledger, 1)).contains("ledger-3@", "voters=[]"));
+            ledger.waitForObstacle(1, "ledger-3@", "voters=[]");
             ledger.sendRequest(1, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}")
                     .requireStatus(503);
         }
@@ -193,13 +192,6 @@ class MemberRestartTest {
             Files.delete(identityFile);
             assertThatThrownBy(() -> ledger.startMembers(2)).hasMessageContaining("is not empty");
         }
-    }
-
-    private static String describeObstacle(TestLedger ledger, int member) {
-        return ledger.sendRequest(member, "GET", "/readyz", "")
-                .requireStatus(503)
-                .get("message")
-                .asString();
     }
 
     private static List<String> listRaftIds(TestLedger ledger) {

@@ -38,22 +38,38 @@ final class StubNode implements AutoCloseable {
     private final NettyEventLoop loop = new NettyEventLoop("stub-node", Throwable::printStackTrace);
     private final MapHistory maps = new MapHistory();
     private final Transport transport;
-    private final LedgerRequest.Register registration;
-    private final RpcServer server;
+    private volatile LedgerRequest.Register registration;
+    private RpcServer server;
+    private volatile boolean isReachable = true;
+    private volatile long reportedEpochOffset;
     private volatile Response.Registered registered;
     private volatile ClusterMap map;
     private volatile HighWaterMark mark = HighWaterMark.NONE;
 
     StubNode(UUID clusterId, String name, List<Endpoint> members) {
-        Endpoint endpoint = new Endpoint(name, "127.0.0.1", TestLedger.allocatePort());
-        NodeProfile profile = new NodeProfile(endpoint, "", "rack-of-" + name, "host-of-" + name, CAPACITY_BYTES);
-        registration = new LedgerRequest.Register(clusterId, profile, UUID.randomUUID(), UUID.randomUUID(), 0);
+        registration = createRegistration(clusterId, name, UUID.randomUUID());
         transport = new NettyTransport(loop, clusterId, null);
-        server = RpcServer.start(
-                loop,
-                new ServerConfig(clusterId, name, endpoint.host(), endpoint.port(), null, false),
-                (request, responder) -> responder.accept(answerRequest(request)));
+        server = startServer();
         loop.execute(() -> loop.scheduleRepeating(INTERVAL_NANOS, () -> members.forEach(this::contactMember)));
+    }
+
+    /** An unreachable node neither sends requests nor serves them. */
+    void setReachable(boolean newIsReachable) {
+        isReachable = newIsReachable;
+    }
+
+    /** Raises the epoch in the heartbeats, as if the node had followed another ledger. */
+    void setReportedEpochOffset(long offset) {
+        reportedEpochOffset = offset;
+    }
+
+    /** Restarts with the same data directory on another port. */
+    void moveToNewPort() {
+        server.close();
+        registration = createRegistration(
+                registration.clusterId(), registration.profile().endpoint().name(), registration.storeId());
+        registered = null;
+        server = startServer();
     }
 
     boolean isRegistered() {
@@ -70,13 +86,32 @@ final class StubNode implements AutoCloseable {
         loop.close();
     }
 
+    private static LedgerRequest.Register createRegistration(UUID clusterId, String name, UUID storeId) {
+        Endpoint endpoint = new Endpoint(name, "127.0.0.1", TestLedger.allocatePort());
+        NodeProfile profile = new NodeProfile(endpoint, "", "rack-of-" + name, "host-of-" + name, CAPACITY_BYTES);
+        return new LedgerRequest.Register(clusterId, profile, storeId, UUID.randomUUID(), 0);
+    }
+
+    private RpcServer startServer() {
+        Endpoint endpoint = registration.profile().endpoint();
+        return RpcServer.start(
+                loop,
+                new ServerConfig(
+                        registration.clusterId(), endpoint.name(), endpoint.host(), endpoint.port(), null, false),
+                (request, responder) -> responder.accept(
+                        isReachable ? answerRequest(request) : new Response.Failure(ErrorCode.TIMEOUT, "unreachable")));
+    }
+
     private void contactMember(Endpoint member) {
+        if (!isReachable) {
+            return;
+        }
         Request request = registered == null
                 ? registration
                 : new LedgerRequest.Heartbeat(
                         registered.nodeId(),
                         registered.incarnation(),
-                        maps.getEpoch(),
+                        maps.getEpoch() + reportedEpochOffset,
                         true,
                         List.of(),
                         List.of(),

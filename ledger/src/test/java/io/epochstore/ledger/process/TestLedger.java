@@ -24,9 +24,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.awaitility.Awaitility;
@@ -151,6 +154,25 @@ final class TestLedger implements AutoCloseable {
         }
     }
 
+    /** Waits until the member stops by itself, and returns its fatal error. */
+    String awaitFailure(int member) {
+        try (LedgerProcess process = processes.remove(member)) {
+            return CompletableFuture.supplyAsync(process::awaitTermination, Thread::startVirtualThread)
+                    .orTimeout(60, TimeUnit.SECONDS)
+                    .join()
+                    .orElseThrow();
+        }
+    }
+
+    /** Waits until the member is not ready for a cause that contains all {@code expectedTexts}. */
+    void waitForObstacle(int member, String... expectedTexts) {
+        waitUntil(() -> assertThat(sendRequest(member, "GET", "/readyz", "")
+                        .requireStatus(503)
+                        .get("message")
+                        .asString())
+                .contains(expectedTexts));
+    }
+
     void wipeMember(int member) throws IOException {
         FileUtils.deleteFully(getDirectory(member));
     }
@@ -178,6 +200,12 @@ final class TestLedger implements AutoCloseable {
         nodes.add(node);
         waitUntil(() -> assertThat(node.isRegistered()).isTrue());
         return node;
+    }
+
+    List<StubNode> startNodes(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> startNode("node-" + number))
+                .toList();
     }
 
     void waitUntilReady(int... members) {

@@ -32,10 +32,9 @@ public final class Acknowledgments {
                 (previous, next) -> previous.startId.equals(startId) && previous.index > index ? previous : next);
     }
 
-    /** The voter did not answer, or refused. */
+    /** The voter did not answer, or refused. What it has acknowledged before still holds. */
     public void recordFailure(Voter voter) {
         failedVoters.add(voter);
-        acknowledgments.remove(voter);
     }
 
     /** Returns the highest index that a majority has acknowledged, or -1. */

@@ -29,6 +29,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final Voter voter;
     private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isFollowerResponding = true;
+    private @Nullable UUID followerStartId;
 
     FollowerAppender(
             RaftServer.Division division,
@@ -197,6 +199,11 @@ final class FollowerAppender extends LogAppenderBase {
                 ? reply.getMatchIndex()
                 : Math.min(reply.getFollowerCommit(), follower.getNextIndex() - 1);
         follower.updateNextIndex(matchIndex + 1);
+        if (followerStartId != null && !followerStartId.equals(result.startId())) {
+            // The new process must acknowledge the uncommitted entries itself, and no further entry may follow them.
+            follower.setNextIndex(Math.min(follower.getNextIndex(), getRaftLog().getLastCommittedIndex() + 1));
+        }
+        followerStartId = result.startId();
         commitGate.recordSuccess(this, result.startId(), Promotion.limitMatchIndex(request, reply, matchIndex));
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
         getLeaderState().onAppendEntriesReply(this, reply);

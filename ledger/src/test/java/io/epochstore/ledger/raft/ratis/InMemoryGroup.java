@@ -16,6 +16,7 @@ import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,11 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -97,6 +102,35 @@ public final class InMemoryGroup implements AutoCloseable {
         appenderSnapshot = () -> isAppenderThread(Thread.currentThread(), name) ? supplier.get() : null;
     }
 
+    /** Makes each write of a term and vote take {@code delay} longer. */
+    void delayVotes(Duration delay) throws IOException {
+        for (RaftServer server : servers) {
+            RaftServer.Division division = server.getDivision(groupId);
+            RaftStorageMetadataFile file = division.getRaftStorage().getMetadataFile();
+            var slowFile = new OrderedMetadataFile(new RaftStorageMetadataFile() {
+                @Override
+                public RaftStorageMetadata getMetadata() throws IOException {
+                    return file.getMetadata();
+                }
+
+                @Override
+                public void persist(RaftStorageMetadata metadata) throws IOException {
+                    new CompletableFuture<>()
+                            .completeOnTimeout(null, delay.toNanos(), TimeUnit.NANOSECONDS)
+                            .join();
+                    file.persist(metadata);
+                }
+            });
+            Object storage = Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {RaftStorage.class},
+                    (_, method, arguments) -> method.getName().equals("getMetadataFile")
+                            ? slowFile
+                            : method.invoke(division.getRaftStorage(), arguments));
+            RatisTypes.replaceField(division.getRaftLog(), "storage", storage);
+        }
+    }
+
     /** Holds the followers' log flushes until the returned future is completed. */
     CompletableFuture<Void> stallFollowerDisks() {
         followerFlush = new CompletableFuture<>();
@@ -123,6 +157,10 @@ public final class InMemoryGroup implements AutoCloseable {
                 Stream.concat(voters.stream(), Stream.of(voter))
                         .map(RatisTypes::toPeer)
                         .toList()));
+    }
+
+    RaftServerRpc getRpc(int serverIndex) {
+        return servers.get(serverIndex).getServerRpc();
     }
 
     RaftLog getLog(int serverIndex) throws IOException {
@@ -233,6 +271,9 @@ public final class InMemoryGroup implements AutoCloseable {
                     }
                 })
                 .build();
+        if (!voter.name().equals(FIRST_NAME)) {
+            ElectionTimeouts.installInto(server.getDivision(groupId));
+        }
         MemberCallHandler.Service service = call -> rpc.handleCall(server, (MemberRequest.CallRatis) call);
         handlers.put(voter.name(), new MemberCallHandler(loop, Thread::startVirtualThread, service));
         return server;

@@ -1,9 +1,11 @@
 package io.epochstore.ledger.raft.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -29,6 +32,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +52,7 @@ class MemberLifeCycleTest {
     private final NettyEventLoop loop = new NettyEventLoop("member-life-cycle", Throwable::printStackTrace);
     private final MemberClient client = new MemberClient(
             loop, (_, _, _, _, handler) -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped")));
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final RatisRpc rpc = createRpc();
 
     @TempDir
@@ -117,13 +122,31 @@ class MemberLifeCycleTest {
         }
     }
 
+    /** During an admission, the member would otherwise fail each summary of its log and wait for ever. */
+    @Test
+    void stopsAtAnEntryThatItCannotDecode() throws IOException {
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+            LogEntryProto.Builder entry =
+                    LogEntryProto.newBuilder().setTerm(TERM).setIndex(1);
+            entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(new byte[] {99}));
+            replica.handleCall(
+                    createAppend(TERM, 0, List.of(createConfigurationEntry(0, List.of(leader)), entry.build())));
+
+            assertThatThrownBy(() -> replica.getTail().summarizeLog()).isInstanceOf(IllegalStateException.class);
+
+            assertThat(failure.getNow(""))
+                    .contains(ProcessVersion.CURRENT.toString(), "cannot apply log index=1", "99");
+        }
+    }
+
     private RatisReplica createReplica() throws IOException {
         HistoryArchive archive = new HistoryArchive(Files.createDirectory(directory.resolve("history")));
         return new RatisReplica(
                 identity,
                 directory.resolve("raft"),
                 rpc,
-                new RatisStateMachine(archive, (_, _) -> {}, (_, _) -> {}, _ -> {}));
+                new RatisStateMachine(archive, (_, _) -> {}, (_, _) -> {}, failure::complete));
     }
 
     private RatisRpc createRpc() {

@@ -1,0 +1,140 @@
+package io.epochstore.ledger.process;
+
+import static io.epochstore.ledger.process.TestLedger.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.state.LedgerState;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults of one member's state machine, injected through its private fields. */
+@Execution(ExecutionMode.CONCURRENT)
+class MemberDivergenceTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsOnlyTheDivergedMemberUntilItsDirectoryIsEmptied(boolean isLeader) throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = ledger.findLeader(1);
+            int diverged = isLeader ? leader : leader % 3 + 1;
+            int intact = diverged % 3 + 1;
+
+            changeStateLocally(ledger, diverged);
+
+            assertThat(ledger.awaitFailure(diverged))
+                    .contains("has diverged", "a majority of the members has checksum=");
+            ledger.setScrubRate(intact, 1);
+            assertThatThrownBy(() -> ledger.startMembers(diverged)).hasMessageContaining("empty the data directory");
+
+            ledger.wipeMember(diverged);
+            ledger.startMembers(diverged);
+            ledger.waitUntilReady(diverged);
+            // The log may still have the checksums of a diverged leader.
+            ledger.stopMembers(1, 2, 3);
+            ledger.startMembers(1, 2, 3);
+            ledger.waitUntilReady(1, 2, 3);
+            assertThat(ledger.getEpoch(diverged)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void stopsTheFollowerButKeepsItsDirectoryUsableWithoutAMajorityForEitherState() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = ledger.findLeader(1);
+            int follower = leader % 3 + 1;
+            int absent = follower % 3 + 1;
+            ledger.stopMembers(absent);
+
+            changeStateLocally(ledger, leader);
+
+            assertThat(ledger.awaitFailure(follower)).contains("no majority agrees");
+            ledger.startMembers(follower, absent);
+            assertThat(ledger.awaitFailure(leader)).contains("has diverged");
+            ledger.setScrubRate(follower, 1);
+        }
+    }
+
+    @Test
+    void reportsAFollowerThatStopsApplying() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = ledger.findLeader(1);
+            RaftMember leaderMember = getMember(ledger, leader);
+            RaftMember follower = getMember(ledger, leader % 3 + 1);
+            BooleanSupplier isLagging = () -> follower.getStatus().isLagging(List.of(leaderMember.getStatus()));
+
+            synchronized (readField(follower, "checksums")) {
+                ledger.setScrubRate(leader, 1);
+                ledger.setScrubRate(leader, 2);
+                waitUntil(() -> assertThat(isLagging.getAsBoolean()).isTrue());
+            }
+
+            waitUntil(() -> assertThat(isLagging.getAsBoolean()).isFalse());
+        }
+    }
+
+    /** Changes the state during a command that has no effect on the others, as a build with other rules would. */
+    private static void changeStateLocally(TestLedger ledger, int member) throws ReflectiveOperationException {
+        RaftMember raftMember = getMember(ledger, member);
+        Object stateMachine = readField(readField(raftMember, "replica"), "stateMachine");
+        Field appliedField = getField(stateMachine, "applied");
+        var verifier = (RatisStateMachine.ChecksumVerifier) readField(stateMachine, "verifier");
+        // The verifier runs on the thread that applies entries, so the change cannot race with one.
+        RatisStateMachine.ChecksumVerifier injector = (_, _) -> {
+            try {
+                getField(stateMachine, "verifier").set(stateMachine, verifier);
+                AppliedState applied = (AppliedState) appliedField.get(stateMachine);
+                appliedField.set(stateMachine, new AppliedState(applied.entry(), addMovedByte(applied.state())));
+            } catch (ReflectiveOperationException e) {
+                throw new IOException(e);
+            }
+        };
+        getField(stateMachine, "verifier").set(stateMachine, injector);
+        waitUntil(() -> {
+            ledger.sendRequest(member, "PATCH", "/v1/settings", "{'down_timeout': '1h'}");
+            assertThat(readField(stateMachine, "verifier")).isSameAs(verifier);
+        });
+    }
+
+    private static LedgerState addMovedByte(LedgerState state) {
+        return new LedgerState(
+                state.map(),
+                state.nodeRecords(),
+                state.partitionRecords(),
+                state.operations(),
+                state.recentHistory(),
+                state.retiredStoreIds(),
+                state.lastNodeId(),
+                state.lastOperationId(),
+                state.movedBytes() + 1,
+                null);
+    }
+
+    private static RaftMember getMember(TestLedger ledger, int member) throws ReflectiveOperationException {
+        return (RaftMember) readField(ledger.getProcess(member), "member");
+    }
+
+    private static Object readField(Object target, String name) throws ReflectiveOperationException {
+        return getField(target, name).get(target);
+    }
+
+    private static Field getField(Object target, String name) throws ReflectiveOperationException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+}
