@@ -230,14 +230,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts every process that is not running, except retired nodes, and returns once the cluster takes writes. */
+    /** Starts every process that is not running, and returns once the cluster takes writes. */
     public void startAll() {
         ClusterManifest manifest = getManifest();
         List<String> nodeNames = new ArrayList<>(listNames(manifest.nodes()));
         if (manifest.nodes().stream().allMatch(node -> node.pid() == 0)) {
             startProcesses(listNames(manifest.listProcesses()));
         } else {
-            launchProcesses(listNames(manifest.ledger())); // A member that was removed exits again.
+            // The ledger needs the nodes' marks to elect a leader. A removed member or a retired node exits again.
+            launchProcesses(listNames(manifest.listProcesses()));
             waitForLeader();
             adminClient.listNodes().stream()
                     .filter(node -> node.state() == NodeState.RETIRED)
