@@ -12,6 +12,7 @@ import io.epochstore.acceptance.fixture.SavedBlob;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.Polling;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,9 +86,47 @@ class MassFailureTest {
         CopyAudit.assertIntactCopies(cluster.observer(), oldBlobs);
     }
 
-    /** Where the machine has loop devices, all processes also lose what they had not synced. */
     @Test
-    void recoversWithoutAnOperatorFromAPowerLossThatOneMachineDoesNotSurvive() throws IOException {
+    void recoversWithoutAnOperatorFromAPowerLossAfterAMachineHasDied() throws IOException {
+        checkPowerLoss(
+                cluster -> {
+                    cluster.processes().killProcess("node-1");
+                    cluster.waitForHealth("node-1", NodeHealth.DOWN);
+                    cluster.admin()
+                            .waitUntil(
+                                    "the peers of node-1 to sync",
+                                    TIMEOUT,
+                                    () -> havePeersSynced(cluster.observer().getCurrentMap(), "node-1"));
+                },
+                _ -> {});
+    }
+
+    /** The survivors cannot prove that their disks are current, so the dead machine may have the only copy of a blob. */
+    @Test
+    void recoversWithOneDeclarationFromAPowerLossThatOneMachineDoesNotSurvive() throws IOException {
+        checkPowerLoss(_ -> {}, cluster -> {
+            cluster.waitForHealthCheck("NO_COVER");
+            cluster.load().saveBlobs(100, 1024);
+            cluster.load().assertAllReadable();
+            cluster.runOperation(OperationType.DECLARE_LOSS, "node-1");
+        });
+    }
+
+    private static boolean havePeersSynced(ClusterMap map, String nodeName) {
+        int nodeId = map.findNode(nodeName).id();
+        return map.assignments().stream()
+                .allMatch(assignment -> assignment.previous().stream()
+                        .filter(set -> set.contains(nodeId))
+                        .allMatch(set -> set.listNodeIds().stream()
+                                .allMatch(id -> id == nodeId || assignment.getSyncedEpoch(id) >= set.endEpoch())));
+    }
+
+    /**
+     * Kills all processes, and starts them again except for node-1 and the ledger's leader. Where the machine has loop
+     * devices, all of them also lose what they had not synced.
+     */
+    private void checkPowerLoss(Consumer<LoadedCluster> beforePowerLoss, Consumer<LoadedCluster> afterNodeHasFailed)
+            throws IOException {
         Optional<LoopDisk> disk = LoopDisk.isSupported(fixture)
                 ? Optional.of(new LoopDisk(fixture, fixture.getClusterDirectory()))
                 : Optional.empty();
@@ -98,6 +138,7 @@ class MassFailureTest {
         cluster.load().saveBlobs(4, 3 * Limits.CHUNK_BYTES);
         cluster.admin().updateSettings(Map.of("scrub_rate", "4MiB"));
         cluster.load().waitForWrites(300);
+        beforePowerLoss.accept(cluster);
         String leader = cluster.processes().waitForLeader();
         List<String> survivors = new ArrayList<>(cluster.processes().listRunningNames());
         survivors.removeAll(List.of(leader, "node-1"));
@@ -108,6 +149,7 @@ class MassFailureTest {
         cluster.processes().waitUntilReady(survivors);
         cluster.load().assertAllReadable();
         cluster.waitForHealth("node-1", NodeHealth.FAILED);
+        afterNodeHasFailed.accept(cluster);
         cluster.admin().waitUntilSettled(TIMEOUT);
 
         cluster.load().restartWithoutFailures();
