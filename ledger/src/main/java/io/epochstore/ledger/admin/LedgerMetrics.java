@@ -110,12 +110,12 @@ final class LedgerMetrics {
         FunctionCounter.builder(PREFIX + "cluster.moved.bytes", movedBytes, AtomicLong::get)
                 .description("Backfill and repair since the cluster was created.")
                 .register(registry);
-        addSeries(
+        addRedundancyGauge(
                 "cluster.partitions",
                 "Partitions by their number of live copies.",
-                sample -> sample.cluster().redundancy().stream()
-                        .map(level -> MultiGauge.Row.of(
-                                Tags.of("live_copies", Integer.toString(level.liveCopies())), level.partitionCount())));
+                ClusterView.Redundancy::partitionCount);
+        addRedundancyGauge(
+                "cluster.blobs.by.copies", "Blobs by their number of live copies.", ClusterView.Redundancy::blobCount);
         addSeries(
                 "cluster.check",
                 "1 for each failing health check.",
@@ -155,6 +155,16 @@ final class LedgerMetrics {
 
     private void addGauge(String name, String description, ToLongFunction<Sample> getter) {
         addSeries(name, description, sample -> Stream.of(MultiGauge.Row.of(Tags.empty(), getter.applyAsLong(sample))));
+    }
+
+    private void addRedundancyGauge(String name, String description, ToLongFunction<ClusterView.Redundancy> getter) {
+        addSeries(
+                name,
+                description,
+                sample -> sample.cluster().redundancy().stream()
+                        .map(level -> MultiGauge.Row.of(
+                                Tags.of("live_copies", Integer.toString(level.liveCopies())),
+                                getter.applyAsLong(level))));
     }
 
     private void addNodeGauge(String name, String description, ToLongFunction<NodeView> getter) {

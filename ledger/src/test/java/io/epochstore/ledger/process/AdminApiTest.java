@@ -81,7 +81,10 @@ class AdminApiTest {
 
             assertThat(new String(
                             ledger.sendRequest(follower, "GET", "/metrics", "").body(), StandardCharsets.UTF_8))
-                    .contains("epochstore_ledger_members 3.0", "epochstore_cluster_node_up{node=\"node-1\"");
+                    .contains(
+                            "epochstore_ledger_members 3.0",
+                            "epochstore_cluster_blobs_by_copies{live_copies=\"3\"",
+                            "epochstore_cluster_node_up{node=\"node-1\"");
             for (String path : List.of("/healthz", "/openapi.json", "/v1/ledger/backup")) {
                 waitUntil(() -> assertThat(
                                 ledger.sendRequest(follower, "GET", path, "").status())

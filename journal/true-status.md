@@ -1,0 +1,50 @@
+# Status from what nodes hold
+
+## Problem
+
+Status counted the map's full holders that were `UP`. It reported 3 copies with a node whose RPC port was blocked and which held no blob,
+and "2 live copies (5,000 blobs)" when a full node lacked 1,675 of them. Advice was fixed text, so it named a retire that was refused, and a
+`declare_loss` of 10 running nodes. The options below were reasoned, and only the chosen ones built, except where numbers are given.
+
+## A blocked port
+
+| Option | Result |
+|---|---|
+| Members ping nodes | A member cannot tell a node's fault from its own. A threshold on the share of failing nodes fails when it loses one rack |
+| Gossip over TCP too | Every pair of nodes needs a connection |
+| A random peer pings on a member's request | Tests the right path, but nearly every ping costs a TLS handshake on two event loops |
+| **The same peer pings until it fails, then peers in other racks** | One connection for each node and member. Failures between member and peer are no evidence |
+
+Peers that suspect the node by gossip are not asked. Otherwise both sides of a split between storage nodes could become `DOWN`.
+
+## Copy counts
+
+| Option | Result |
+|---|---|
+| Compare the latest blob counts | Reports are up to 2.5 s apart, so under load some member always trails |
+| Trust the map and the nodes' own reports of lag | Misses a node that does not know what it lacks |
+| Exchange digests or checksums | Exact, but needs a common cut of three logs, and gives no count when they differ |
+| **The map, reduced by reported damage and lag, and by counts 7 s old** | Stable under load; a lower bound |
+
+Counting complete nodes would show 2 copies during every drain under load, since the leaving node lacks new blobs and the joining one old
+blobs. So holders are counted for each set, and the minimum is taken.
+
+The first version gave a partition with one survivor 1 copy. The simulator then found saved blobs on no serving node: they were on the two
+absent members, and in no report yet. A partition without a cover now counts as 0.
+
+Visiting all 65,536 assignments of 1,000 nodes took 100 to 134 ms for each status, on a loaded machine. One pass over the usage reports, which
+settles the healthy partitions, takes 10 to 12 ms. With a node `DOWN`, and so a dry run for the advice, it is 48 to 61 ms.
+
+## Full nodes
+
+A full member gets a substitute, which copies nothing. Backfilling the substitute would let the node release everything, return, and fill again.
+
+The first version counted a full home as no copy when it decided about urgent backfills. Adding 3 nodes to 6 full ones then copied 512
+partitions instead of 256, and freed no space. A full home now counts unless another home is absent, and a partition that leaves one full home
+leaves all of them; the same test copies 249.
+
+## Advice
+
+Repeating the admission rules in the health checks would let the two drift apart. The checks run the state machine on the request instead, with the
+heartbeats as its evidence. A release and a fence end by themselves, so they are listed as blockers of an operation that stays `running`; otherwise
+every large retire would raise the alert for blocked operations.
