@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
@@ -54,6 +58,43 @@ class UnavailableBlobTest extends NodeTestBase {
         failFetch(List.of(DIGEST));
 
         assertThat(awaitReportedDigests()).isEmpty();
+    }
+
+    @Test
+    void stopsReportingABlobWhenAHolderReturns() {
+        NodeInfo holder = ledger.getMap().getNode(2);
+        network.isolate(getEndpoint(2));
+        ledger.publishNode(holder.withHealth(NodeHealth.DOWN));
+        failFetch(List.of(DIGEST));
+        assertThat(awaitReportedDigests()).containsExactly(DIGEST);
+
+        ledger.publishNode(holder);
+
+        assertThat(awaitReportedDigests()).isEmpty();
+    }
+
+    @Test
+    void stopsReportingABlobOfAPartitionThatItHasLeft() {
+        long epoch = ledger.getEpoch() + 1;
+        failFetch(List.of(DIGEST));
+        assertThat(awaitReportedDigests()).containsExactly(DIGEST);
+
+        publish(new Assignment(ReplicaSet.create(List.of(3, 1, 2), epoch, 0), List.of(), List.of(), List.of(), epoch));
+
+        assertThat(awaitReportedDigests()).isEmpty();
+    }
+
+    @Test
+    void fullNodeStopsReportingABlobThatASourceDelivers() {
+        disks.getFirst().setCapacityBytes(disks.getFirst().getAllocatedBytes());
+        failFetch(List.of(DIGEST));
+        assertThat(awaitReportedDigests()).containsExactly(DIGEST);
+
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(awaitReportedDigests()).isEmpty();
+        assertThat(holds(0, DIGEST)).isFalse();
     }
 
     /** Makes node 0 fetch blobs of one partition that no node holds. */

@@ -3,7 +3,6 @@ package io.epochstore.node.sync;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
-import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -17,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -141,17 +139,22 @@ final class BlobFetcher {
                 && (!PeerHealth.isResponsive(context, source.nodeId()) || penalties.isPenalized(source.nodeId()));
     }
 
+    private boolean isRunning(BlobSource source) {
+        NodeInfo node = context.view().getMap().findNode(source.nodeId());
+        return source.isRetired() || (node != null && node.health() == NodeHealth.UP);
+    }
+
     /** A batch of small blobs, or one large blob, and the sources tried for it. */
     private final class Job implements Observer {
         final List<Runnable> callbacks = new ArrayList<>(2);
         final Set<BlobSource> preferredSources = new LinkedHashSet<>();
         private final List<LogPage.Entry> entries = new ArrayList<>();
         private final Set<BlobSource> triedSources = new HashSet<>();
+        private final Set<BlobSource> failedSources = new HashSet<>();
         private final int partition;
         private final long startNanos = context.loop().readNanos();
         private final boolean isRepair;
         private long byteCount;
-        private boolean hasInconclusiveSource;
 
         Job(int partition, boolean isRepair) {
             this.partition = partition;
@@ -176,8 +179,7 @@ final class BlobFetcher {
         @Override
         public void recordSourceFailure(BlobSource source) {
             penalties.recordFailure(source.nodeId());
-            NodeInfo node = context.view().getMap().findNode(source.nodeId());
-            hasInconclusiveSource |= source.isRetired() || (node != null && node.health() == NodeHealth.UP);
+            failedSources.add(source);
         }
 
         /** Verifies damaged copies again first. The error may have been transient, and the copy may be the last one. */
@@ -206,6 +208,7 @@ final class BlobFetcher {
                 if (result == WriteResult.OK || result == WriteResult.DIGEST_MISMATCH) {
                     tryNextSource();
                 } else {
+                    lacking.forEach(entry -> unavailableBlobs.clearFailure(entry.digest()));
                     finish(); // The local disk is the obstacle, so another source would not help.
                 }
             };
@@ -218,20 +221,18 @@ final class BlobFetcher {
 
         private @Nullable BlobSource pickSource(ClusterMap map) {
             int selfId = context.view().getSelf().id();
-            Assignment assignment = map.getAssignment(partition);
-            Stream<BlobSource> holders = Stream.concat(
-                            assignment.listNamedNodeIds().stream(), assignment.formerHolderIds().stream())
-                    .map(nodeId -> BlobSource.findNode(map, nodeId))
-                    .filter(Objects::nonNull);
-            return Stream.concat(preferredSources.stream(), holders)
+            return Stream.concat(preferredSources.stream(), BlobSource.listHolders(map, partition).stream())
                     .filter(source -> source.nodeId() != selfId && !triedSources.contains(source))
                     .min(Comparator.comparing(BlobFetcher.this::isLikelyToFail))
                     .orElse(null);
         }
 
         private void recordUnavailable(List<LogPage.Entry> lacking) {
+            if (failedSources.stream().anyMatch(BlobFetcher.this::isRunning)) {
+                return; // That source may have the blobs.
+            }
             for (LogPage.Entry entry : lacking) {
-                if (!hasInconclusiveSource && context.store().getCopyState(entry.digest()) != CopyState.PENDING) {
+                if (context.store().getCopyState(entry.digest()) != CopyState.PENDING) {
                     unavailableBlobs.recordFailedFetch(entry.digest(), startNanos);
                 }
             }

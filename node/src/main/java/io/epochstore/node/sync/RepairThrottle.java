@@ -16,6 +16,7 @@ final class RepairThrottle {
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final double INITIAL_FLOOR_BYTES_PER_SECOND = 3 << 20;
+    private static final double URGENT_INITIAL_FLOOR_BYTES_PER_SECOND = 48 << 20;
     private static final double FINAL_FLOOR_BYTES_PER_SECOND = 96 << 20;
     private static final double FLOOR_INCREMENT_BYTES_PER_SECOND = 256 << 10;
     private static final double FLOOR_DECAY_PER_WINDOW = 0.995;
@@ -25,13 +26,14 @@ final class RepairThrottle {
     private static final int REQUESTS_PER_TOLERATED_SLOW_REQUEST = 200;
 
     private final EventLoop loop;
+    private final double minFloorBytesPerSecond;
     private final double maxFloorBytesPerSecond;
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
     private boolean hasLedgerBudget;
     private boolean hasClients;
-    private double floorBytesPerSecond = INITIAL_FLOOR_BYTES_PER_SECOND;
-    private double rateBytesPerSecond = INITIAL_FLOOR_BYTES_PER_SECOND;
+    private double floorBytesPerSecond;
+    private double rateBytesPerSecond;
 
     /** The bytes fetched beyond what the rate has allowed so far; negative while there is credit. */
     private double debtBytes;
@@ -44,12 +46,16 @@ final class RepairThrottle {
     private boolean wasLimiting;
 
     RepairThrottle(EventLoop loop, LocalView view) {
-        this(loop, view, FINAL_FLOOR_BYTES_PER_SECOND);
+        this(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND, FINAL_FLOOR_BYTES_PER_SECOND);
     }
 
-    private RepairThrottle(EventLoop loop, LocalView view, double maxFloorBytesPerSecond) {
+    private RepairThrottle(
+            EventLoop loop, LocalView view, double minFloorBytesPerSecond, double maxFloorBytesPerSecond) {
         this.loop = loop;
+        this.minFloorBytesPerSecond = minFloorBytesPerSecond;
         this.maxFloorBytesPerSecond = maxFloorBytesPerSecond;
+        this.floorBytesPerSecond = minFloorBytesPerSecond;
+        this.rateBytesPerSecond = minFloorBytesPerSecond;
         this.lastUpdateNanos = loop.readNanos();
         this.windowStartNanos = lastUpdateNanos;
         view.addListener(map -> {
@@ -61,7 +67,12 @@ final class RepairThrottle {
 
     /** Returns a throttle whose floor does not rise, for work that nobody waits for. */
     static RepairThrottle createBackground(EventLoop loop, LocalView view) {
-        return new RepairThrottle(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND);
+        return new RepairThrottle(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND, INITIAL_FLOOR_BYTES_PER_SECOND);
+    }
+
+    /** Returns a throttle whose floor starts high. Verification can afford that, since its bytes bypass the event loop. */
+    static RepairThrottle createUrgent(EventLoop loop, LocalView view) {
+        return new RepairThrottle(loop, view, URGENT_INITIAL_FLOOR_BYTES_PER_SECOND, FINAL_FLOOR_BYTES_PER_SECOND);
     }
 
     /** Sets the ledger's budget. Without one, {@code repair_node_rate} applies. */
@@ -117,7 +128,7 @@ final class RepairThrottle {
         floorBytesPerSecond = Math.clamp(
                 floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
                         + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND,
-                INITIAL_FLOOR_BYTES_PER_SECOND,
+                minFloorBytesPerSecond,
                 maxFloorBytesPerSecond);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);

@@ -40,7 +40,7 @@ public final class SyncService {
         var namedPartitions = new NamedPartitions();
         context.view().addListener(map -> namedPartitions.update(context.view()));
         fetchThrottle = new RepairThrottle(context.loop(), context.view());
-        urgentVerificationThrottle = new RepairThrottle(context.loop(), context.view());
+        urgentVerificationThrottle = RepairThrottle.createUrgent(context.loop(), context.view());
         backgroundVerificationThrottle = RepairThrottle.createBackground(context.loop(), context.view());
         var urgentVerifier = new CopyVerifier(context, urgentVerificationThrottle);
         var backgroundVerifier = new CopyVerifier(context, backgroundVerificationThrottle);

@@ -3,6 +3,8 @@ package io.epochstore.node.sync;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.node.NodeContext;
 import io.epochstore.store.CopyState;
 import java.util.ArrayList;
@@ -27,8 +29,11 @@ final class UnavailableBlobs {
     /** The time in which the holders apply a declaration. Until then their logs may still list the blob. */
     private static final long DECLARATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A failed fetch, which is evidence only about the holders that were {@code UP}. */
+    private record Failure(long timeNanos, List<NodeInfo> holders) {}
+
     private final NodeContext context;
-    private final Map<Digest, Long> failureNanosByDigest = new LinkedHashMap<>();
+    private final Map<Digest, Failure> failuresByDigest = new LinkedHashMap<>();
     private final Map<Digest, Long> declarationNanosByDigest = new HashMap<>();
     private final List<IntConsumer> discardListeners = new ArrayList<>();
     private long knownEpoch;
@@ -47,7 +52,7 @@ final class UnavailableBlobs {
         context.store().applyLossDeclarations(map.lostDigests());
         for (LostDigest declaration : map.lostDigests()) {
             if (declaration.epoch() > knownEpoch) {
-                failureNanosByDigest.remove(declaration.digest());
+                failuresByDigest.remove(declaration.digest());
                 declarationNanosByDigest.put(
                         declaration.digest(), context.loop().readNanos());
             }
@@ -62,9 +67,14 @@ final class UnavailableBlobs {
                 || (declarationNanos != null && fetchStartNanos - declarationNanos < DECLARATION_DELAY_NANOS)) {
             return;
         }
-        if (failureNanosByDigest.size() < MAX_DIGESTS || failureNanosByDigest.containsKey(digest)) {
-            failureNanosByDigest.put(digest, context.loop().readNanos());
+        if (failuresByDigest.size() < MAX_DIGESTS || failuresByDigest.containsKey(digest)) {
+            failuresByDigest.put(digest, new Failure(context.loop().readNanos(), listUpHolders(digest)));
         }
+    }
+
+    /** Records that a source has delivered bytes which this node could not store. */
+    void clearFailure(Digest digest) {
+        failuresByDigest.remove(digest);
     }
 
     /** Begins to discard this node's damaged copy if a declaration applies to it, and returns whether one does. */
@@ -84,10 +94,24 @@ final class UnavailableBlobs {
     List<Digest> listDigests() {
         long nowNanos = context.loop().readNanos();
         declarationNanosByDigest.values().removeIf(nanos -> nowNanos - nanos > EXPIRY_NANOS);
-        failureNanosByDigest
+        failuresByDigest
                 .entrySet()
-                .removeIf(entry -> nowNanos - entry.getValue() > EXPIRY_NANOS
-                        || context.store().getCopyState(entry.getKey()) == CopyState.DURABLE);
-        return List.copyOf(failureNanosByDigest.keySet());
+                .removeIf(entry -> nowNanos - entry.getValue().timeNanos() > EXPIRY_NANOS
+                        || isOutdated(entry.getKey(), entry.getValue()));
+        return List.copyOf(failuresByDigest.keySet());
+    }
+
+    private boolean isOutdated(Digest digest, Failure failure) {
+        return context.store().getCopyState(digest) == CopyState.DURABLE
+                || !context.view().isNamedBy(context.view().getMap().getPartition(digest))
+                || !failure.holders().containsAll(listUpHolders(digest));
+    }
+
+    private List<NodeInfo> listUpHolders(Digest digest) {
+        ClusterMap map = context.view().getMap();
+        return BlobSource.listHolders(map, map.getPartition(digest)).stream()
+                .map(source -> map.getNode(source.nodeId()))
+                .filter(node -> node.health() == NodeHealth.UP)
+                .toList();
     }
 }
