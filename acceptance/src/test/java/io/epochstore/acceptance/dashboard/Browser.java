@@ -1,5 +1,7 @@
 package io.epochstore.acceptance.dashboard;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.security.auth.module.UnixSystem;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.launcher.Polling;
@@ -134,6 +136,7 @@ final class Browser implements AutoCloseable {
     private void waitUntil(String description, BooleanSupplier condition) {
         try {
             Polling.waitUntil(description, ClusterFixture.TIMEOUT, () -> {
+                assertThat(takeConsoleErrors()).as("script errors").isEmpty();
                 try {
                     return condition.getAsBoolean();
                 } catch (NoSuchElementException | StaleElementReferenceException | ElementNotInteractableException e) {

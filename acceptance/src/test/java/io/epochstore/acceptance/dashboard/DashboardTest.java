@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.admin.HistoryEntry;
 import io.epochstore.net.security.Role;
@@ -60,7 +61,10 @@ class DashboardTest {
         browser.waitForText("#health", "Healthy");
         browser.waitForText("#totals", "3 of 3 up", "3 live copies: 100 blobs");
         browser.waitForText("#members", "ledger-1", "ledger-2", "ledger-3", "leader");
+        browser.waitForText("#members", ProcessVersion.CURRENT.release());
+        browser.waitForText("#summary", "Cluster version " + ProcessVersion.CURRENT.maxVersion());
         startAction("node-1", "maintenance");
+        browser.waitForText("#node-details", ProcessVersion.CURRENT.release());
         browser.waitForText("#action-result", "lacks the role admin");
         browser.clickElement("#action-close");
         browser.clickElement("#sign-out");
@@ -137,6 +141,8 @@ class DashboardTest {
         cluster.killProcess("ledger-2");
         cluster.killProcess("ledger-3");
         browser.waitForText("#banner", "ledger-1 cannot reach the ledger's majority");
+        browser.waitForText("#health", "Unknown");
+        browser.waitForText("#node-details", "Safe to stop\nUnknown");
         browser.saveScreenshot("stale");
         cluster.killProcess("ledger-1");
         browser.waitForText("#banner", "does not answer");

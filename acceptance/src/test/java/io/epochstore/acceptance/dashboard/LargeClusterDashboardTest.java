@@ -24,6 +24,7 @@ class LargeClusterDashboardTest {
         browser.signIn(api.getUrl(), "any", "ops");
         browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
         browser.waitForText("#legend", "Active 970", "Maintenance 20", "Down 10");
+        browser.waitForText("#totals", "1 live copy: 3 blobs");
         browser.waitForText("#checks", MockAdminApi.HOSTILE_TEXT);
         browser.waitForText("#operations", "75%", MockAdminApi.HOSTILE_TEXT);
         assertThat(browser.countElements("main img")).isZero();
@@ -45,6 +46,23 @@ class LargeClusterDashboardTest {
         browser.waitForCount("#history tbody tr", 50);
         browser.clickElement("#show-movement");
         browser.waitForCount("#history tbody tr", 500);
+    }
+
+    @Test
+    void asksAgainIfALossHasGrownSinceItsDryRun() {
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-rack=rack-2]");
+        browser.clickElement("[data-action=declare_loss]");
+        browser.waitForText("#action-dialog", "Declare loss node-45", "48 partitions may lose blobs");
+
+        api.setAffectedPartitionCount(60);
+        browser.clickElement("#action-confirm");
+        browser.waitForText("#action-result", "confirm again", "60 partitions may lose blobs");
+        assertThat(api.listSubmissions()).isEmpty();
+
+        browser.clickElement("#action-confirm");
+        browser.waitForText("#action-result", "The outcome is unknown");
+        assertThat(api.listSubmissions()).hasSize(1);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Serves the dashboard with the fixed state of a large cluster. The first submitted operation has an unknown outcome. */
 final class MockAdminApi implements AutoCloseable {
@@ -47,6 +48,7 @@ final class MockAdminApi implements AutoCloseable {
     private final NettyEventLoop loop = new NettyEventLoop("mock-admin-api", Throwable::printStackTrace);
     private final Router router = new Router();
     private final HttpServer server;
+    private volatile int affectedPartitionCount = 48;
 
     MockAdminApi() {
         Dashboard.addRoutes(router);
@@ -69,6 +71,10 @@ final class MockAdminApi implements AutoCloseable {
 
     URI getUrl() {
         return URI.create("http://127.0.0.1:" + server.getPort());
+    }
+
+    void setAffectedPartitionCount(int count) {
+        affectedPartitionCount = count;
     }
 
     List<Submission> listSubmissions() {
@@ -97,7 +103,9 @@ final class MockAdminApi implements AutoCloseable {
                 throw new HttpException(HttpResponseStatus.GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN", "no answer");
             }
         }
-        exchange.sendJson(HttpResponseStatus.OK, Json.MAPPER.readTree(OPERATION));
+        var operation = (ObjectNode) Json.MAPPER.readTree(OPERATION);
+        operation.set("type", request.get("type"));
+        exchange.sendJson(HttpResponseStatus.OK, operation.put("affected_partitions", affectedPartitionCount));
     }
 
     private static boolean isDown(int index) {
@@ -109,8 +117,9 @@ final class MockAdminApi implements AutoCloseable {
                 {"cluster_id": "6f1f3c1e-8a52-4d0b-9c47-2b1d5e7a9f30", "epoch": 5000, "health": "WARNING", "stale": false,
                  "checks": [{"code": "NODE_DOWN", "severity": "WARNING", "message": "10 nodes are down", "advice": "%s",
                              "nodes": [%s]}],
-                 "partition_count": 16384, "unsettled_partitions": 1400, "min_live_copies": 2,
+                 "partition_count": 16384, "unsettled_partitions": 1400, "min_live_copies": 1, "cluster_version": 2,
                  "redundancy": [
+                   {"live_copies": 1, "partition_count": 0, "blob_count": 3, "byte_count": 600000},
                    {"live_copies": 2, "partition_count": 1400, "blob_count": 850000000, "byte_count": 170000000000000},
                    {"live_copies": 3, "partition_count": 14984, "blob_count": 9150000000, "byte_count": 1830000000000000}],
                  "nodes_by_state": {"ACTIVE": 980, "MAINTENANCE": 20}, "nodes_by_health": {"UP": 990, "DOWN": 10},
@@ -129,6 +138,7 @@ final class MockAdminApi implements AutoCloseable {
         return """
                 {"name": "node-%1$d", "rack": "rack-%2$d", "host": "store-%1$d", "address": "store-%1$d:7411",
                  "state": "%3$s", "health": "%4$s", "suspected": false, "suspected_by": [], "safe_to_stop": false,
+                 "version": "0.2.0", "reachable": true, "full": false, "lagging_partition_count": 0,
                  "disk_healthy": true, "last_heartbeat_epoch": 5000, "heartbeat_age_millis": 200, "partition_count": 49,
                  "target_partition_count": 49, "backfill_partition_count": 0, "blob_count": 30000000,
                  "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(

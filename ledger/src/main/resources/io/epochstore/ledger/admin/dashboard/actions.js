@@ -29,14 +29,19 @@ const ACTIONS = {
   },
   declare_loss: {
     description: 'Accepts that these nodes\' data is gone. Blobs that only they held will read as not found.',
-    isApplicable: (node) => node.state !== 'RETIRED' && node.health !== 'UP',
+    // A node that is up may have lost its disk. But the selection of a whole rack means its silent nodes.
+    isApplicable: (node) => node.state !== 'RETIRED' && node.state !== 'PENDING'
+      && (node.health !== 'UP' || selectedNodes.every(({ health }) => health === 'UP')),
     isIrreversible: true,
   },
 };
 
 let selectedNodes = [];
 
-/** What the dialog is showing, as `{submit}`, or null. A response that belongs to an earlier one is ignored. */
+/**
+ * What the dialog is showing, as `{submit}`, or null. A response that belongs to an earlier one is ignored. `submit`
+ * resolves to whether the request was accepted.
+ */
 let currentPrompt = null;
 
 export function addActionListeners() {
@@ -62,26 +67,40 @@ async function promptForOperation(type) {
   const names = selectedNodes.filter(isApplicable).map((node) => node.name);
   const request = { type, nodes: names };
   const idempotencyKey = createIdempotencyKey();
+  let shownPreview = null;
+  let isSubmitted = false;
   const prompt = openPrompt({
-    title: `${formatConstant(type)} ${formatNames(names, 12)}`,
+    title: `${formatConstant(type)} ${formatNames(names, isIrreversible ? Infinity : 12)}`,
     description: isIrreversible ? `${description} This cannot be undone.` : description,
     confirmLabel: `${formatConstant(type)}: ${formatCount(names.length, 'node')}`,
     isIrreversible,
     hasReason: true,
     submit: async () => {
+      // No safety check limits a declared loss, so it must not exceed what the user has seen. An `expected_epoch` would
+      // fail throughout a repair, which makes several epochs a second.
+      if (type === 'declare_loss' && !isSubmitted) {
+        const preview = await previewOperation(request);
+        if (preview.affected_partitions > shownPreview.affected_partitions) {
+          showPreview(preview, 'The cluster has changed; confirm again. ');
+          return false;
+        }
+      }
+      isSubmitted = true;
       // A retry must repeat the request exactly, so the reason is read once.
       request.reason ??= getElement('reason').value;
       getElement('reason').disabled = true;
       await submitOperation(request, idempotencyKey);
       document.dispatchEvent(new Event('operation-accepted'));
+      return true;
     },
   });
+  const showPreview = (preview, prefix = '') => {
+    shownPreview = preview;
+    showResult(prompt, true, isIrreversible ? 'warning' : 'ok', prefix + describePreview(preview), preview.blockers);
+  };
   showResult(prompt, false, 'muted', 'Running the safety checks…');
   try {
-    const preview = await previewOperation(request);
-    // No safety check limits a declared loss, so it applies only to the state that the user has seen.
-    if (type === 'declare_loss') request.expected_epoch = preview.epoch;
-    showResult(prompt, true, isIrreversible ? 'warning' : 'ok', describePreview(preview), preview.blockers);
+    showPreview(await previewOperation(request));
   } catch (error) {
     showError(prompt, error, false);
   }
@@ -94,7 +113,7 @@ function promptForCancellation(id, title) {
     confirmLabel: 'Cancel the operation',
     isIrreversible: false,
     hasReason: false,
-    submit: () => cancelOperation(id),
+    submit: () => cancelOperation(id).then(() => true),
   });
 }
 
@@ -126,11 +145,17 @@ async function confirmPrompt(event) {
   const prompt = currentPrompt;
   showResult(prompt, false, 'muted', 'Submitting…');
   try {
-    await prompt.submit();
-    if (prompt === currentPrompt) getElement('action-dialog').close();
+    if (await prompt.submit() && prompt === currentPrompt) getElement('action-dialog').close();
+    else reopenPrompt(prompt);
   } catch (error) {
+    reopenPrompt(prompt);
     showError(prompt, error, error.isOutcomeUnknown);
   }
+}
+
+/** The user may have closed the dialog during a submission, and must still see that it did not take effect. */
+function reopenPrompt(prompt) {
+  if (prompt === currentPrompt) getElement('action-dialog').showModal();
 }
 
 function showError(prompt, error, canRetry) {

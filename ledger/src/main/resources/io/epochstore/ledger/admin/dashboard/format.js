@@ -3,6 +3,9 @@ const SHORT_NUMBER = new Intl.NumberFormat('en', { notation: 'compact', maximumS
 const ROUNDED_NUMBER = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
 const MAX_LISTED_NAMES = 6;
 
+/** Replaces a figure that the ledger has not confirmed in the last few seconds. */
+export const UNKNOWN = 'Unknown';
+
 /** Puts node-9 before node-10. */
 export const compareNames = new Intl.Collator('en', { numeric: true }).compare;
 

@@ -14,27 +14,39 @@ let chosenEpoch = Infinity;
 let newestEpoch = 0;
 let renderedEpoch = null;
 let pageEntries = [];
+let isFetching = false;
 
 export function addHistoryListeners() {
   getElement('show-movement').addEventListener('change', renderEntries);
   addDataListener('click', 'history-epoch', (epoch) => {
     chosenEpoch = Number(epoch) >= newestEpoch ? Infinity : Number(epoch);
-    // The next poll repeats a failed request, and reports the failure.
-    refreshHistory(newestEpoch).catch(() => {});
+    refreshHistory(newestEpoch);
   });
 }
 
-/** Entries never change, so a page is fetched only once. */
+/** Entries never change, so a page is fetched only once. The next call repeats a failed request. */
 export async function refreshHistory(clusterEpoch) {
   newestEpoch = clusterEpoch ?? newestEpoch;
   const lastEpoch = Math.min(chosenEpoch, newestEpoch);
-  if (lastEpoch === renderedEpoch) return;
+  if (isFetching || lastEpoch === renderedEpoch) return;
   const afterEpoch = Math.max(0, lastEpoch - PAGE_SIZE);
-  const { entries } = await getDocument(`/v1/history?after_epoch=${afterEpoch}&limit=${PAGE_SIZE}`);
-  if (lastEpoch !== Math.min(chosenEpoch, newestEpoch)) return;
+  const requestedEpoch = chosenEpoch;
+  isFetching = true;
+  try {
+    const { entries } = await getDocument(`/v1/history?after_epoch=${afterEpoch}&limit=${PAGE_SIZE}`);
+    if (requestedEpoch === chosenEpoch) renderPage(entries, afterEpoch, lastEpoch);
+  } catch (error) {
+    renderedEpoch = null;
+    renderInto('history-pages', createElement('span', { class: 'critical', title: error.message }, 'Not up to date'));
+  } finally {
+    isFetching = false;
+  }
+}
+
+function renderPage(entries, afterEpoch, lastEpoch) {
   renderedEpoch = lastEpoch;
   renderInto('history-pages',
-    createElement('button', { 'data-history-epoch': lastEpoch + PAGE_SIZE, disabled: lastEpoch === newestEpoch }, 'Newer'),
+    createElement('button', { 'data-history-epoch': lastEpoch + PAGE_SIZE, disabled: chosenEpoch === Infinity }, 'Newer'),
     createElement('button', { 'data-history-epoch': afterEpoch, disabled: afterEpoch === 0 }, 'Older'));
   pageEntries = entries.filter((entry) => entry.epoch <= lastEpoch).reverse();
   renderEntries();

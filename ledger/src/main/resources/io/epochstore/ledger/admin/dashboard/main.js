@@ -2,7 +2,7 @@
 
 import { addActionListeners } from './actions.js';
 import { ApiError, endSession, getDocument, hasSession, startSession } from './api.js';
-import { getElement } from './dom.js';
+import { getElement, renderInto } from './dom.js';
 import { formatTime } from './format.js';
 import { addHistoryListeners, refreshHistory } from './history.js';
 import { addNodeListeners, renderNodes } from './nodes.js';
@@ -18,55 +18,88 @@ const MEMBER_POLL_INTERVAL_MILLIS = 5000;
 /** Limits the node list, which has about 700 bytes for each node, to this many nodes a second. */
 const POLLED_NODES_PER_SECOND = 300;
 
-let lastSnapshotTime = null;
+/** An answer is shown until the next one is this late. A member that works answers within 2 s, also without a majority. */
+const MAX_ANSWER_DELAY_MILLIS = 3000;
 
-/** Runs `refresh` until the session ends. It resolves to the delay before its next run, in milliseconds. */
-async function pollRepeatedly(refresh) {
+const EXPIRY_CHECK_INTERVAL_MILLIS = 250;
+
+/**
+ * The polled documents. `render(body, isCurrent)` shows "Unknown" in place of the figures unless `isCurrent`. Polling adds
+ * the latest `body`, its `expiryTime`, the `errorMessage` of a failed request, and `isCurrent`.
+ */
+const clusterSource = { path: '/v1/cluster', render: renderCluster, getIntervalMillis: () => POLL_INTERVAL_MILLIS };
+const sources = [
+  clusterSource,
+  { path: '/v1/operations', render: renderOperations, getIntervalMillis: () => POLL_INTERVAL_MILLIS },
+  {
+    path: '/v1/ledger/members',
+    render: renderMembers,
+    getIntervalMillis: ({ stale }) => (stale ? POLL_INTERVAL_MILLIS : MEMBER_POLL_INTERVAL_MILLIS),
+  },
+  {
+    path: '/v1/nodes',
+    render: renderNodes,
+    getIntervalMillis: ({ nodes }) => Math.max(POLL_INTERVAL_MILLIS, (1000 * nodes.length) / POLLED_NODES_PER_SECOND),
+  },
+];
+
+let lastConfirmedTime = null;
+
+async function pollSource(source) {
   while (hasSession()) {
-    let delayMillis = POLL_INTERVAL_MILLIS;
+    let intervalMillis = POLL_INTERVAL_MILLIS;
+    // An answer may describe any moment since its request, so its age counts from there.
+    const requestTime = Date.now();
+    source.expiryTime ??= requestTime + MAX_ANSWER_DELAY_MILLIS;
     try {
-      delayMillis = await refresh();
+      const body = await getDocument(source.path);
+      intervalMillis = source.getIntervalMillis(body);
+      Object.assign(source, { body, errorMessage: null, expiryTime: requestTime + intervalMillis + MAX_ANSWER_DELAY_MILLIS });
+      renderSources(source);
     } catch (error) {
       if (!(error instanceof ApiError)) reportError(error);
       if (error.status === 401) signOut();
-      showBanner(`${error.message}. Retrying; any other ledger member serves this page too.`);
+      source.errorMessage = error.message;
     }
-    await new Promise((resolve) => setTimeout(resolve, delayMillis));
+    await new Promise((resolve) => setTimeout(resolve, intervalMillis));
   }
 }
 
-async function refreshCluster() {
-  const [cluster, { operations }] = await Promise.all([getDocument('/v1/cluster'), getDocument('/v1/operations')]);
-  if (!cluster.stale) lastSnapshotTime = Date.now();
-  renderOverview(cluster);
-  renderOperations(operations);
-  addTrafficSample(cluster.traffic);
-  showBanner(describeStaleness(cluster));
-  await refreshHistory(cluster.epoch);
-  return POLL_INTERVAL_MILLIS;
+/** Returns why the latest answer of `source` is not current, or null. */
+function findProblem({ body, errorMessage, expiryTime }) {
+  if (errorMessage) return errorMessage;
+  if (Date.now() > expiryTime) return `${location.host} does not answer`;
+  if (!body?.stale) return null;
+  const memberName = clusterSource.body?.ledger.member ?? location.host;
+  return body.epoch === null
+    ? `${memberName} has not caught up with the ledger since it started`
+    : `${memberName} cannot reach the ledger's majority`;
 }
 
-async function refreshNodes() {
-  const { nodes } = await getDocument('/v1/nodes');
-  renderNodes(nodes);
-  return Math.max(POLL_INTERVAL_MILLIS, (1000 * nodes.length) / POLLED_NODES_PER_SECOND);
+/** Renders `updatedSource`, and those that have become current or stopped being so. One member serves them all. */
+function renderSources(updatedSource = null) {
+  for (const source of sources.filter(({ body }) => body)) {
+    const isCurrent = !findProblem(clusterSource) && !findProblem(source);
+    if (source === updatedSource || isCurrent !== source.isCurrent) {
+      source.isCurrent = isCurrent;
+      source.render(source.body, isCurrent);
+    }
+  }
+  showBanner(sources.map(findProblem).find(Boolean));
 }
 
-async function refreshMembers() {
-  renderMembers((await getDocument('/v1/ledger/members')).members);
-  return MEMBER_POLL_INTERVAL_MILLIS;
+function renderCluster(cluster, isCurrent) {
+  renderOverview(cluster, isCurrent);
+  addTrafficSample(isCurrent ? cluster.traffic : null);
+  if (isCurrent) lastConfirmedTime = Date.now();
+  refreshHistory(cluster.epoch);
 }
 
-function describeStaleness(cluster) {
-  if (cluster.epoch === null) return `${cluster.ledger.member} has not caught up with the ledger since it started.`;
-  return cluster.stale ? `${cluster.ledger.member} cannot reach the ledger's majority, so this may be out of date.` : '';
-}
-
-function showBanner(text) {
-  const suffix = lastSnapshotTime === null ? '' : ` Last confirmed at ${formatTime(lastSnapshotTime)}.`;
-  getElement('banner').textContent = text + suffix;
-  getElement('banner').hidden = text === '';
-  document.body.classList.toggle('stale', text !== '');
+function showBanner(problem) {
+  const suffix = lastConfirmedTime === null ? '' : ` Last confirmed at ${formatTime(lastConfirmedTime)}.`;
+  renderInto('banner', problem && `${problem}. Retrying; any other ledger member serves this page too.${suffix}`);
+  getElement('banner').hidden = !problem;
+  document.body.classList.toggle('stale', clusterSource.isCurrent === false);
 }
 
 /** Checks the token first, so that a wrong one is reported in the form. */
@@ -94,7 +127,7 @@ function showPage() {
   getElement('sign-out').hidden = !hasSession();
   document.querySelector('main').hidden = !hasSession();
   if (!hasSession()) getElement('token').focus();
-  [refreshCluster, refreshNodes, refreshMembers].forEach(pollRepeatedly);
+  sources.forEach(pollSource);
 }
 
 getElement('sign-in').addEventListener('submit', signIn);
@@ -103,4 +136,5 @@ addActionListeners();
 addHistoryListeners();
 addNodeListeners();
 addPlotListeners();
+setInterval(() => renderSources(), EXPIRY_CHECK_INTERVAL_MILLIS);
 showPage();

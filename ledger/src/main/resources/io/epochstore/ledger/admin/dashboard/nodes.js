@@ -4,7 +4,7 @@ import { renderActionBar } from './actions.js';
 import { addDataListener, createBar, createElement, getElement, renderInto } from './dom.js';
 import {
   compareNames, formatBytes, formatConstant, formatCount, formatInteger, formatMicros, formatNames, formatSeconds,
-  formatShortNumber,
+  formatShortNumber, UNKNOWN,
 } from './format.js';
 
 /** Above this many visible nodes, each is a small square without its name. */
@@ -13,14 +13,17 @@ const MAX_LABELED_NODES = 48;
 /** A node has the first status that matches. The symbols make the statuses distinct without color. */
 const STATUSES = [
   { key: 'retired', symbol: '–', isMatch: (node) => node.state === 'RETIRED' },
+  { key: 'unknown', symbol: '·', isMatch: (node) => !node.isCurrent },
   { key: 'failed', symbol: '×', isMatch: (node) => node.health === 'FAILED' },
   { key: 'maintenance', symbol: 'M', isMatch: (node) => node.state.endsWith('MAINTENANCE') },
   { key: 'down', symbol: '!', isMatch: (node) => node.health === 'DOWN' },
+  { key: 'unreachable', symbol: 'U', isMatch: (node) => !node.reachable },
   { key: 'suspected', symbol: '?', isMatch: (node) => node.suspected },
   { key: 'disk_fault', symbol: 'D', isMatch: (node) => !node.disk_healthy && node.heartbeat_age_millis !== null },
   { key: 'draining', symbol: '↓', isMatch: (node) => node.state === 'DRAINING' },
   { key: 'drained', symbol: '○', isMatch: (node) => node.state === 'DRAINED' },
   { key: 'pending', symbol: '+', isMatch: (node) => node.state === 'PENDING' },
+  { key: 'full', symbol: 'F', isMatch: (node) => node.full },
   { key: 'active', symbol: '', isMatch: () => true },
 ];
 
@@ -50,8 +53,9 @@ export function addNodeListeners() {
   });
 }
 
-export function renderNodes(newNodes) {
-  nodes = newNodes
+export function renderNodes(body, isCurrent) {
+  nodes = body.nodes
+    .map((node) => ({ ...node, isCurrent }))
     .map((node) => ({ ...node, status: STATUSES.find((status) => status.isMatch(node)) }))
     .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
   renderPanel();
@@ -119,7 +123,7 @@ function createNode(node, isLabeled) {
     createElement('span', { class: 'node-name' }, node.name),
     createElement('small', { class: 'muted' },
       node.status.key === 'active' ? formatBytes(node.used_bytes) : formatConstant(node.status.key)),
-    createBar([{ fraction: node.used_bytes / (node.used_bytes + node.free_bytes), className: 'accent' }]),
+    createBar(node.isCurrent ? [{ fraction: node.used_bytes / (node.used_bytes + node.free_bytes), className: 'accent' }] : []),
   ]);
 }
 
@@ -137,6 +141,7 @@ function renderDetails() {
 }
 
 function describeNode(node) {
+  if (!node.isCurrent) return { State: UNKNOWN, 'Safe to stop': UNKNOWN, Host: node.host, Address: node.address };
   const { traffic } = node;
   return {
     State: `${formatConstant(node.state)}, ${node.health.toLowerCase()}`,
@@ -144,10 +149,12 @@ function describeNode(node) {
     'Suspected by': formatNames(node.suspected_by),
     Host: node.host,
     Address: node.address,
+    Version: node.version,
     Heartbeat: node.heartbeat_age_millis === null ? 'None'
       : `${formatSeconds(node.heartbeat_age_millis / 1000)} ago, epoch ${formatInteger(node.last_heartbeat_epoch)}`,
     Partitions: `${formatInteger(node.partition_count)}; target ${formatInteger(node.target_partition_count)}`,
     Backfill: node.backfill_partition_count > 0 && formatCount(node.backfill_partition_count, 'partition'),
+    Lagging: node.lagging_partition_count > 0 && formatCount(node.lagging_partition_count, 'partition'),
     Blobs: `${formatInteger(node.blob_count)}; ${formatInteger(node.damaged_blob_count)} damaged`,
     Space: `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
     Reads: `${formatShortNumber(traffic.reads_per_second)}/s, p99 ${formatMicros(traffic.read_p99_micros)}`,

@@ -2,17 +2,19 @@
 
 import { createBar, createElement, renderInto } from './dom.js';
 import {
-  formatByteRate, formatBytes, formatConstant, formatCount, formatNames, formatSeconds, formatTime,
+  formatByteRate, formatBytes, formatConstant, formatCount, formatNames, formatSeconds, formatTime, UNKNOWN,
 } from './format.js';
 
 const MAX_FINISHED_OPERATIONS = 20;
 const STATE_CLASSES = { running: 'accent', blocked: 'warning', done: 'ok', refused: 'critical', cancelled: 'muted' };
 
-export function renderOperations(operations) {
+export function renderOperations({ operations }, isCurrent) {
   const finishedOperations = operations.filter((operation) => !isActive(operation));
   renderInto('operations',
-    [...operations.filter(isActive), ...finishedOperations.slice(0, MAX_FINISHED_OPERATIONS)].map(createOperation),
-    operations.length === 0 && createElement('p', { class: 'muted' }, 'None yet. Select nodes to start one.'));
+    [...operations.filter(isActive), ...finishedOperations.slice(0, MAX_FINISHED_OPERATIONS)]
+      .map((operation) => createOperation(operation, isCurrent)),
+    operations.length === 0 && createElement('p', { class: 'muted' },
+      isCurrent ? 'None yet. Select nodes to start one.' : UNKNOWN));
 }
 
 export function createBlockers(blockers) {
@@ -26,18 +28,21 @@ function isActive(operation) {
   return operation.state === 'running' || operation.state === 'blocked';
 }
 
-function createOperation(operation) {
+/** Only an active operation can have changed since an answer that is not current. */
+function createOperation(operation, isCurrent) {
+  const state = isCurrent || !isActive(operation) ? operation.state : UNKNOWN;
+  const isCancellable = isActive(operation) && operation.type !== 'declare_loss';
   const title = `${formatConstant(operation.type)} ${formatNames([...operation.nodes, ...operation.digests], 3)}`;
   const duration = !isActive(operation) && operation.end_time_millis !== null
     && `took ${formatSeconds((operation.end_time_millis - operation.start_time_millis) / 1000)}`;
   const facts = [`#${operation.id}`, formatTime(operation.start_time_millis), duration, operation.operator, operation.reason];
   return createElement('article', { class: 'operation' },
     createElement('div', { class: 'operation-heading' },
-      createElement('span', { class: `badge ${STATE_CLASSES[operation.state]}` }, operation.state),
+      createElement('span', { class: `badge ${STATE_CLASSES[state] ?? 'muted'}` }, state),
       createElement('strong', {}, title),
-      isActive(operation) && createElement('button', { 'data-cancel': operation.id, 'data-title': title }, 'Cancel…')),
+      isCancellable && createElement('button', { 'data-cancel': operation.id, 'data-title': title }, 'Cancel…')),
     createElement('p', { class: 'muted' }, facts.filter(Boolean).join(' · ')),
-    isActive(operation) && createProgress(operation),
+    isCurrent && isActive(operation) && createProgress(operation),
     createBlockers(operation.blockers));
 }
 

@@ -1,47 +1,66 @@
 // The header, the failing health checks, and the cluster's totals.
 
 import { createBar, createElement, renderInto } from './dom.js';
-import { formatBytes, formatConstant, formatCount, formatInteger, formatNames, formatShortNumber } from './format.js';
+import {
+  formatBytes, formatConstant, formatCount, formatInteger, formatNames, formatShortNumber, UNKNOWN,
+} from './format.js';
 
 const HEALTH_LABELS = { OK: 'Healthy', WARNING: 'Warning', CRITICAL: 'Critical' };
-const ROLE_CLASSES = { leader: 'ok', follower: 'ok', starting: 'warning', unreachable: 'critical' };
+const ROLE_CLASSES = { leader: 'ok', follower: 'ok', starting: 'warning', stalled: 'critical', unreachable: 'critical' };
 const NEARLY_FULL_FRACTION = 0.85;
 
 /** Indexed by the number of live copies. */
 const COPY_CLASSES = ['critical', 'critical', 'warning', 'ok'];
 const COPY_LABELS = ['No live copy', '1 live copy', '2 live copies', '3 live copies'];
 
-export function renderOverview(cluster) {
-  const healthLabel = cluster.stale ? 'Stale' : HEALTH_LABELS[cluster.health];
-  const healthClass = cluster.stale ? 'critical' : cluster.health.toLowerCase();
+/** Each function returns the `value`, the bar's `segments` and the lines of `details`. */
+const TOTALS = {
+  'Lowest redundancy': describeRedundancy,
+  Nodes: describeNodes,
+  Space: describeSpace,
+  Partitions: describePartitions,
+};
+const UNKNOWN_TOTAL = { value: UNKNOWN, segments: [], details: [] };
+
+export function renderOverview(cluster, isCurrent) {
+  const healthLabel = isCurrent ? HEALTH_LABELS[cluster.health] : UNKNOWN;
+  const healthClass = isCurrent ? cluster.health.toLowerCase() : 'critical';
+  const createFigure = (label, value) => createElement('span', {}, `${label} `,
+    createElement('strong', {}, isCurrent ? formatInteger(value ?? UNKNOWN) : UNKNOWN));
   document.title = `${healthLabel} · Epochstore`;
   renderInto('summary',
     createElement('span', { id: 'health', class: `badge ${healthClass}` }, healthLabel),
-    createElement('span', {}, 'Epoch ', createElement('strong', {}, formatInteger(cluster.epoch ?? '–'))),
+    createFigure('Epoch', cluster.epoch),
+    createFigure('Cluster version', cluster.cluster_version),
     createElement('span', { class: 'muted', title: cluster.cluster_id }, `Cluster ${cluster.cluster_id.slice(0, 8)}`));
   renderInto('checks', cluster.checks.map(createCheck));
-  renderInto('totals', createRedundancyTotal(cluster), createNodeTotal(cluster), createSpaceTotal(cluster),
-    createPartitionTotal(cluster));
+  renderInto('totals', Object.entries(TOTALS).map(([title, describeTotal]) =>
+    createTotal(title, isCurrent ? describeTotal(cluster) : UNKNOWN_TOTAL)));
 }
 
-export function renderMembers(members) {
-  renderInto('members', members.map((member) => createElement('span', { title: `${member.role}, ${member.admin_url}` },
-    createElement('i', { class: `dot ${ROLE_CLASSES[member.role]}` }),
-    member.name,
-    member.role !== 'follower' && createElement('span', { class: 'muted' }, ` ${member.role}`))));
+export function renderMembers({ members }, isCurrent) {
+  renderInto('members', members.map((member) => createElement('span', { title: member.admin_url },
+    createElement('i', { class: `dot ${isCurrent ? ROLE_CLASSES[member.role] : 'muted'}` }),
+    `${member.name} `,
+    createElement('span', { class: 'muted' }, isCurrent ? describeMember(member) : UNKNOWN))));
+}
+
+function describeMember({ role, version }) {
+  return [role !== 'follower' && role, version].filter(Boolean).join(', ');
 }
 
 function createCheck(check) {
+  const hasStorageNodes = check.nodes.length > 0 && !check.code.startsWith('LEDGER_MEMBER');
   const severityClass = check.severity.toLowerCase();
   return createElement('div', { class: `check ${severityClass}` },
     createElement('code', {}, check.code),
     createElement('p', {}, createElement('strong', {}, check.message), createElement('span', {}, check.advice)),
-    check.nodes.length > 0 && createElement('button',
+    hasStorageNodes && createElement('button',
       { 'data-select': JSON.stringify(check.nodes), title: formatNames(check.nodes, 30) },
       `Select ${formatCount(check.nodes.length, 'node')}`));
 }
 
-function createTotal(title, value, segments, details) {
+function createTotal(title, { value, segments, details }) {
   return createElement('div', { class: 'panel total' },
     createElement('h2', {}, title),
     createElement('strong', {}, value),
@@ -49,38 +68,50 @@ function createTotal(title, value, segments, details) {
     details.map((detail) => createElement('p', { class: 'muted' }, detail)));
 }
 
-function createRedundancyTotal({ redundancy, min_live_copies: minLiveCopies, partition_count: partitionCount }) {
-  const groups = redundancy.filter((group) => group.partition_count > 0);
-  return createTotal('Lowest redundancy',
-    groups.length === 0 ? 'No placement' : COPY_LABELS[Math.min(3, minLiveCopies)],
-    groups.map((group) => ({
+function describeRedundancy({ redundancy, min_live_copies: minLiveCopies, partition_count: partitionCount }) {
+  const groups = redundancy.filter((group) => group.partition_count > 0 || group.blob_count > 0);
+  return {
+    value: groups.length === 0 ? 'No placement' : COPY_LABELS[Math.min(3, minLiveCopies)],
+    segments: groups.map((group) => ({
       fraction: group.partition_count / partitionCount,
       className: COPY_CLASSES[group.live_copies],
     })),
-    groups.map((group) =>
-      `${COPY_LABELS[group.live_copies]}: ${formatShortNumber(group.blob_count)} blobs, ${formatBytes(group.byte_count)}`));
+    details: groups.map((group) =>
+      `${COPY_LABELS[group.live_copies]}: ${formatShortNumber(group.blob_count)} blobs, ${formatBytes(group.byte_count)}`),
+  };
 }
 
-function createNodeTotal({ nodes_by_health: healthCounts, nodes_by_state: stateCounts }) {
+function describeNodes({ nodes_by_health: healthCounts, nodes_by_state: stateCounts }) {
   const { UP: upCount = 0, DOWN: downCount = 0, FAILED: failedCount = 0 } = healthCounts;
   const nodeCount = upCount + downCount + failedCount;
   const states = Object.entries(stateCounts).filter(([, count]) => count > 0)
     .map(([state, count]) => `${formatInteger(count)} ${formatConstant(state).toLowerCase()}`);
-  return createTotal('Nodes', `${formatInteger(upCount)} of ${formatInteger(nodeCount)} up`,
-    [{ fraction: (downCount + failedCount) / nodeCount, className: 'critical' },
-      { fraction: upCount / nodeCount, className: 'ok' }],
-    [states.join(', ')]);
+  return {
+    value: `${formatInteger(upCount)} of ${formatInteger(nodeCount)} up`,
+    segments: [
+      { fraction: (downCount + failedCount) / nodeCount, className: 'critical' },
+      { fraction: upCount / nodeCount, className: 'ok' },
+    ],
+    details: [states.join(', ')],
+  };
 }
 
-function createSpaceTotal({ used_bytes: usedBytes, free_bytes: freeBytes, blob_count: blobCount }) {
+function describeSpace({ used_bytes: usedBytes, free_bytes: freeBytes, blob_count: blobCount }) {
   const fraction = usedBytes / (usedBytes + freeBytes);
-  return createTotal('Space', `${formatBytes(usedBytes)} used`,
-    [{ fraction, className: fraction > NEARLY_FULL_FRACTION ? 'warning' : 'accent' }],
-    [`${formatCount(blobCount, 'blob')}; ${formatBytes(freeBytes)} free`]);
+  return {
+    value: `${formatBytes(usedBytes)} used`,
+    segments: [{ fraction, className: fraction > NEARLY_FULL_FRACTION ? 'warning' : 'accent' }],
+    details: [`${formatCount(blobCount, 'blob')}; ${formatBytes(freeBytes)} free`],
+  };
 }
 
-function createPartitionTotal({ partition_count: count, unsettled_partitions: unsettledCount, bytes_moved: movedBytes }) {
-  return createTotal('Partitions', unsettledCount === 0 ? 'All settled' : `${formatInteger(unsettledCount)} unsettled`,
-    [{ fraction: unsettledCount / count, className: 'accent' }, { fraction: 1 - unsettledCount / count, className: 'ok' }],
-    [`${formatCount(count, 'partition')}; ${formatBytes(movedBytes)} moved so far`]);
+function describePartitions({ partition_count: count, unsettled_partitions: unsettledCount, bytes_moved: movedBytes }) {
+  return {
+    value: unsettledCount === 0 ? 'All settled' : `${formatInteger(unsettledCount)} unsettled`,
+    segments: [
+      { fraction: unsettledCount / count, className: 'accent' },
+      { fraction: 1 - unsettledCount / count, className: 'ok' },
+    ],
+    details: [`${formatCount(count, 'partition')}; ${formatBytes(movedBytes)} moved so far`],
+  };
 }

@@ -1,7 +1,7 @@
 // Plots of the traffic since the page was opened. The ledger keeps no time series; Prometheus does.
 
 import { addDataListener, createElement, getElement, renderInto } from './dom.js';
-import { formatByteRate, formatMicros, formatSeconds, formatShortNumber, formatTime } from './format.js';
+import { formatByteRate, formatMicros, formatSeconds, formatShortNumber, formatTime, UNKNOWN } from './format.js';
 
 const MIN_WINDOW_MILLIS = 60_000;
 const MAX_WINDOW_MILLIS = 600_000;
@@ -34,6 +34,7 @@ const PLOTS = [
 ];
 
 let samples = [];
+let isCurrent = false;
 
 /** The pointer's position on the time axis, from 0 to 1, or null. */
 let cursorFraction = null;
@@ -50,9 +51,11 @@ export function addPlotListeners() {
   });
 }
 
+/** Adds the present `traffic`, which is null if it is unknown. */
 export function addTrafficSample(traffic) {
   const time = Date.now();
-  samples = [...samples.filter((sample) => time - sample.time <= MAX_WINDOW_MILLIS), { ...traffic, time }];
+  isCurrent = traffic !== null;
+  if (isCurrent) samples = [...samples.filter((sample) => time - sample.time <= MAX_WINDOW_MILLIS), { ...traffic, time }];
   renderPlots();
 }
 
@@ -69,12 +72,13 @@ function createPlot({ title, formatValue, unitBase, series }, computeX, shownSam
   const entries = Object.entries(series);
   const maxValue = Math.max(...entries.flatMap(([, field]) => samples.map((sample) => sample[field])));
   const axisLimit = computeAxisLimit(maxValue, unitBase);
+  const endLabel = isCurrent ? 'now' : formatTime(samples.at(-1).time);
   const cursorX = computeX(shownSample);
   return createElement('div', { class: 'panel plot' },
     createElement('h2', {}, title),
     createElement('p', { class: 'plot-legend' }, entries.map(([name, field]) => createElement('span', {},
       createElement('i', { class: `dot ${name}` }), `${name} `,
-      createElement('strong', {}, formatValue(shownSample[field]))))),
+      createElement('strong', {}, isCurrent || cursorFraction !== null ? formatValue(shownSample[field]) : UNKNOWN)))),
     createElement('div', { class: 'plot-axis muted' },
       (maxValue > 0 ? [1, 0.5, 0] : [0]).map((fraction) => createElement('span', {}, formatValue(fraction * axisLimit)))),
     createElement('svg',
@@ -83,8 +87,8 @@ function createPlot({ title, formatValue, unitBase, series }, computeX, shownSam
       entries.map(([name, field]) => createElement('path', { class: name, d: formatPath(field, computeX, axisLimit) })),
       cursorFraction !== null && createElement('line', { class: 'cursor', x1: cursorX, x2: cursorX, y2: PLOT_SIZE })),
     createElement('p', { class: 'plot-times muted' },
-      createElement('span', {}, `${formatSeconds(Math.round(windowMillis / 1000))} ago`),
-      createElement('span', {}, cursorFraction === null ? 'now' : `values at ${formatTime(shownSample.time)}`)));
+      createElement('span', {}, `${formatSeconds(Math.round(windowMillis / 1000))} ${isCurrent ? 'ago' : 'earlier'}`),
+      createElement('span', {}, cursorFraction === null ? endLabel : `values at ${formatTime(shownSample.time)}`)));
 }
 
 /** Returns a round number of the value's unit, whose half is round too. */
