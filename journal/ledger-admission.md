@@ -32,6 +32,8 @@ ledger before it starts the nodes, and with one old disk the best log is complet
 With a voter absent and an old disk among the rest, a decision that no answering node has adopted can be lost. Closing
 that gap means waiting for every voter after a restart of two, and so an operator whenever a machine never returns.
 
+That limit was later shown to fork the history; [ledger-high-water-marks.md](ledger-high-water-marks.md) replaces the rule.
+
 ## Checked
 
 `MemberRestartTest` has the scenario above. On real processes, 13 rounds of kills of one, two or all members, pauses, old

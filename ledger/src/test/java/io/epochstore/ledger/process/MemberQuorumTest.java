@@ -4,7 +4,6 @@ import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.epochstore.core.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,15 +46,14 @@ class MemberQuorumTest {
         }
     }
 
-    /** No storage node exists that could contradict the two founders. */
     @Test
-    void waitsWithAFounderThatWasRestoredToItsFormattedDirectory() throws IOException {
+    void waitsWithAnOldDiskInAClusterWithoutNodes() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            saveDiskOfRunningMember(ledger, 2);
             ledger.stopMembers(3);
             ledger.setScrubRate(1, 1);
             ledger.stopMembers(1, 2);
-            ledger.wipeMember(2);
-            LedgerProcess.formatDirectory(ledger.getConfig(2), 8, Settings.DEFAULTS);
+            ledger.restoreDisk(2);
 
             ledger.startMembers(2, 3);
             assertNoEpoch(ledger, 3);

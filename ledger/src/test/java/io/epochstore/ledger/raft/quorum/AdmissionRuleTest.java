@@ -1,0 +1,104 @@
+package io.epochstore.ledger.raft.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.epochstore.core.message.HighWaterMark;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.rpc.VoterSet;
+import io.epochstore.ledger.raft.rpc.WitnessSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdmissionRuleTest {
+    private static final EntryId LAST_ENTRY = new EntryId(4, 100);
+    private static final VoterSet VOTER_SET = new VoterSet(
+            1,
+            Stream.of("a", "b", "c")
+                    .map(name -> Voter.createFounder(new MemberAddress(name, "localhost", 1, 2, 3)))
+                    .toList(),
+            List.of());
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1", "2, 1, 2", "3, 2, 2", "6, 3, 4", "39, 3, 37", "240, 24, 217"})
+    void needsAWriteQuorumWithAllMembersAndAReadQuorumWithAMajority(int nodeCount, int writeQuorum, int readQuorum)
+            throws IOException {
+        LogSummary log = createLog(2, nodeCount);
+        var expected = new VotingGate.Bound(4, LAST_ENTRY);
+
+        assertThat(computeBound(3, log, listAnswers(writeQuorum))).isEqualTo(expected);
+        assertThat(computeBound(2, log, listAnswers(readQuorum))).isEqualTo(expected);
+        assertThatIOException().isThrownBy(() -> computeBound(3, log, listAnswers(writeQuorum - 1)));
+        assertThatIOException().isThrownBy(() -> computeBound(2, log, listAnswers(readQuorum - 1)));
+    }
+
+    @Test
+    void countsANodeWithANewDataDirectoryAsSilent() {
+        var answer = new Response.Mark(UUID.randomUUID(), HighWaterMark.NONE, 0);
+
+        assertThatIOException()
+                .isThrownBy(() -> computeBound(2, createLog(2, 1), List.of(answer)))
+                .withMessageContaining("0 of 1 storage nodes");
+    }
+
+    @Test
+    void takesTheTermOfAnElectionThatOnlyAMarkRecords() throws IOException {
+        var answer = new Response.Mark(new UUID(0, 0), Decision.createElectionMark(9), 0);
+
+        assertThat(computeBound(2, createLog(2, 1), List.of(answer))).isEqualTo(new VotingGate.Bound(9, LAST_ENTRY));
+    }
+
+    @Test
+    void needsASupermajorityForALogThatWasWrittenWithoutMarks() throws IOException {
+        LogSummary log = createLog(1, 3);
+
+        assertThatIOException()
+                .isThrownBy(() -> computeBound(2, log, listAnswers(3)))
+                .withMessageContaining("start another member");
+        assertThat(computeBound(3, log, listAnswers(3)).lastEntry()).isEqualTo(LAST_ENTRY);
+    }
+
+    private static VotingGate.Bound computeBound(int memberCount, LogSummary log, List<Response.Mark> answers)
+            throws IOException {
+        List<MemberStatus> statuses = VOTER_SET.voters().stream()
+                .limit(memberCount)
+                .map(voter -> new MemberStatus(
+                        voter,
+                        UUID.randomUUID(),
+                        ProcessVersion.CURRENT,
+                        VOTER_SET,
+                        4,
+                        LAST_ENTRY,
+                        -1,
+                        -1,
+                        false,
+                        null,
+                        false))
+                .toList();
+        return new AdmissionRule(statuses, log, answers).computeBound();
+    }
+
+    private static LogSummary createLog(int clusterVersion, int nodeCount) {
+        var set = new WitnessSet(
+                listAnswers(nodeCount).stream().map(Response.Mark::storeId).toList());
+        return new LogSummary(LAST_ENTRY, VOTER_SET, clusterVersion, 1, List.of(set), List.of());
+    }
+
+    private static List<Response.Mark> listAnswers(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(node -> new Response.Mark(new UUID(0, node), HighWaterMark.NONE, 1))
+                .toList();
+    }
+}
