@@ -107,7 +107,9 @@ class FormatLayoutTest {
         return Arrays.stream(type.getPermittedSubclasses())
                 .filter(subtype -> Codecs.getFirstVersion(subtype) <= version)
                 .map(subtype -> describeType(subtype, version)
-                        + (subtype.getAnnotation(Tag.class) instanceof Tag tag ? "=" + tag.value() : ""))
+                        + (subtype.isRecord()
+                                ? "=" + subtype.getAnnotation(Tag.class).value()
+                                : ""))
                 .sorted();
     }
 

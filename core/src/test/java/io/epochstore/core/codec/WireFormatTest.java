@@ -106,7 +106,9 @@ class WireFormatTest {
         Files.write(ACTUAL_FILE, lines);
 
         assertThat(lines)
-                .as("the wire format; after an intended change, copy core/%s to core/%s", ACTUAL_FILE, GOLDEN_FILE)
+                .as(
+                        "the wire format; only for an unreleased version, copy core/%s to core/%s",
+                        ACTUAL_FILE, GOLDEN_FILE)
                 .isEqualTo(Files.readAllLines(GOLDEN_FILE));
     }
 

@@ -118,7 +118,8 @@ final class AdminService implements LedgerAdmin {
             Map<String, ProcessVersion> memberVersions,
             String operator,
             Consumer<AdminResult<ClusterMap>> callback) {
-        if (VersionCommit.findError(memberVersions, version) instanceof String error) {
+        String error = VersionCommit.findError(memberVersions, version);
+        if (error != null) {
             callback.accept(new AdminResult.Failure<>(RejectionCode.INVALID_STATE, error));
             return;
         }

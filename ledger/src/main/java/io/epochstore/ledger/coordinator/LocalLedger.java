@@ -83,7 +83,10 @@ final class LocalLedger {
     void submitCommand(Command command, Consumer<SubmitResult> callback) {
         if (!acceptsDecisions() && !(command instanceof Command.Barrier || command instanceof Command.Initialize)) {
             loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
-        } else if (VersionGate.findRejection(state, command) instanceof Outcome.Rejected rejection) {
+            return;
+        }
+        Outcome.Rejected rejection = VersionGate.findRejection(state, command);
+        if (rejection != null) {
             loop.execute(() -> callback.accept(new SubmitResult.Committed(rejection)));
         } else {
             log.submitCommand(command, callback);

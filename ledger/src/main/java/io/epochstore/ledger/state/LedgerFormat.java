@@ -11,10 +11,6 @@ public final class LedgerFormat {
 
     private LedgerFormat() {}
 
-    public static byte[] encodeCommand(Command command) {
-        return encodeCommand(command, 0);
-    }
-
     /** Encodes {@code command} in the version that the proposer has applied, which drops any newer component. */
     public static byte[] encodeCommand(Command command, int clusterVersion) {
         return COMMAND_CODEC.encode(command, clusterVersion);

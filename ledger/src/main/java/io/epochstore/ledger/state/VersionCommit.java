@@ -32,8 +32,11 @@ public final class VersionCommit {
         if (draft.isVersion1()) {
             // No process of version 1 can connect to a member that proposes this command.
             Version1Rules.convertState(draft);
-        } else if (findError(collectNodeVersions(draft.getBase()), command.version()) instanceof String error) {
-            return draft.reject(RejectionCode.INVALID_STATE, error);
+        } else {
+            String error = findError(collectNodeVersions(draft.getBase()), command.version());
+            if (error != null) {
+                return draft.reject(RejectionCode.INVALID_STATE, error);
+            }
         }
         VersionGate.checkSupported(command.version());
         draft.setClusterVersion(command.version());
