@@ -31,3 +31,10 @@ replaces damaged copies, so large blobs needed no second mechanism. The cost is 
 An unverified batch starts all its slices at once. Verified slices would wait for the disks until their deadlines, so they have 128
 digests and four run at a time. In an outage that would take 16 minutes for 100,000 digests (computed), so the batch stops after
 eight timeouts.
+
+## `Expect: 100-continue`
+
+The gateway first waited for the verified check however long it took. With three corrupt copies that is its whole 5 s, and the
+JDK's HTTP client, which waits as long, then reported 100 as the final status. The gateway now asks for the body after 3 s. A
+duplicate that takes longer to read is thus uploaded to the gateway, though not to the replicas. Answering 200 in mid-body would
+save that, but a client that reads only after it has sent everything would get a connection reset.

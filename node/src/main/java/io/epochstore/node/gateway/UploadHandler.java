@@ -18,6 +18,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -34,6 +36,9 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
     /** Two chunks while the body arrives, and one for each replica afterwards. */
     private static final int SPOOLED_UPLOAD_BYTES = ReplicaSet.SIZE * Limits.CHUNK_BYTES;
 
+    /** The JDK's client waits 5 s for {@code 100 Continue}, and takes a later one for the final response. */
+    private static final long MAX_CONTINUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final Pattern EPOCH_SYNTAX = Pattern.compile("\\d{1,18}");
 
     record PostResponse(String digest, long size) {}
@@ -42,22 +47,11 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
         Digest digest = ApiErrors.parseDigest(exchange.getPathParameter("digest"));
         Long epoch = parseEpochHeader(exchange);
         SpoolingReceiver.checkSize(exchange.getContentLength());
-        if (!exchange.expectsContinue() || epoch != null) {
+        if (exchange.expectsContinue() && epoch == null) {
+            receivePutUnlessSaved(exchange, digest);
+        } else {
             receivePut(exchange, digest, epoch);
-            return;
         }
-        // The caller may delete its file after a 200, so an index entry is not enough to skip the body.
-        client.findMissing(
-                List.of(digest),
-                Evidence.CONTENT,
-                result -> exchange.runGuarded(() -> {
-                    if (result instanceof ExistenceResult.Checked checked
-                            && checked.missing().isEmpty()) {
-                        exchange.sendEmpty(HttpResponseStatus.OK);
-                    } else {
-                        receivePut(exchange, digest, null);
-                    }
-                }));
     }
 
     void handlePost(HttpExchange exchange) {
@@ -75,6 +69,27 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
                                 .sendJson(
                                         HttpResponseStatus.CREATED,
                                         new PostResponse(digest.toString(), saved.size()))));
+    }
+
+    /** The caller may delete its file after a 200, so the body is skipped only for verified copies. */
+    private void receivePutUnlessSaved(HttpExchange exchange, Digest digest) {
+        AtomicBoolean isDecided = new AtomicBoolean();
+        Consumer<Boolean> decision = isSaved -> {
+            if (isDecided.getAndSet(true)) {
+                return;
+            }
+            if (isSaved) {
+                exchange.sendEmpty(HttpResponseStatus.OK);
+            } else {
+                exchange.runGuarded(() -> receivePut(exchange, digest, null));
+            }
+        };
+        EventLoop.Timer timer = loop.schedule(MAX_CONTINUE_DELAY_NANOS, () -> decision.accept(false));
+        client.findMissing(List.of(digest), Evidence.CONTENT, result -> {
+            timer.cancel();
+            decision.accept(result instanceof ExistenceResult.Checked checked
+                    && checked.missing().isEmpty());
+        });
     }
 
     private void receivePut(HttpExchange exchange, Digest expectedDigest, @Nullable Long epoch) {
