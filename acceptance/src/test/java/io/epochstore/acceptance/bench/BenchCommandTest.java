@@ -22,6 +22,28 @@ class BenchCommandTest {
                         {"at_s": 3, "action": "retire", "select": "drained"}]}
             """;
 
+    /** A node dies for good while a peer crashes, so the sets that they share have no cover. */
+    private static final String UNCOVERED_WORKLOAD = """
+            {"cluster": {"nodes": 4, "racks": 4, "ledger_nodes": 1}, "preload_blobs": 500, "warmup_s": 1, "settle_timeout_s": 180,
+             "sizes": [{"weight": 1, "min_bytes": 0, "max_bytes": 8192}],
+             "phases": [{"duration_s": 30, "ops_per_s": 100, "mix": {"put": 0.3, "get": 0.6, "find_missing": 0.1},
+                         "absent_fraction": 0.1}],
+             "events": [{"at_s": 1, "action": "kill", "label": "dead"},
+                        {"at_s": 1.5, "action": "restart"},
+                        {"at_s": 20, "action": "retire", "select": "dead"}]}
+            """;
+
+    @Test
+    void declaresAKilledNodeLostIfOnlyACoverBlocksItsRetirement(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("workload.json"), UNCOVERED_WORKLOAD);
+
+        CommandResult result = Commands.runCli("bench", file, "--dir", directory, "--instances", 2, "--json");
+
+        JsonNode report = result.parseJson();
+        assertThat(report.path("correct").asBoolean()).as(result.stdout()).isTrue();
+        assertThat(report.at("/events/2/declared_lost")).hasSize(1).isEqualTo(report.at("/events/0/nodes"));
+    }
+
     @Test
     void runsWorkloadAndLeavesNoProcess(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("workload.json"), WORKLOAD);

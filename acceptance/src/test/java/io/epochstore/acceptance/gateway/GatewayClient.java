@@ -98,6 +98,14 @@ record GatewayClient(ClusterFixture fixture, String nodeName) {
         }
     }
 
+    boolean isListening() {
+        try {
+            return sendRawRequest("GET /healthz HTTP/1.1", new byte[0]).startsWith("HTTP/1.1 200");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Connects and sends a request head, whose lines are separated by line feeds. */
     Socket openSocket(String head) throws IOException {
         Socket socket = new Socket(getUrl().getHost(), getUrl().getPort());

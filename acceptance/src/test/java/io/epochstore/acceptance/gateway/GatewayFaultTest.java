@@ -6,7 +6,10 @@ import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.CommandResult;
+import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.core.Digest;
+import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.Polling;
@@ -15,6 +18,8 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -40,7 +45,7 @@ class GatewayFaultTest {
 
         cluster.killAll();
         cluster.startProcesses(List.of("node-1"));
-        Polling.waitUntil("node-1 listens", ClusterFixture.TIMEOUT, this::isListening);
+        Polling.waitUntil("node-1 listens", ClusterFixture.TIMEOUT, gateway::isListening);
 
         for (byte[] content : contents) {
             assertThat(gateway.getBlob(Digest.compute(content)).body()).isEqualTo(content);
@@ -52,6 +57,49 @@ class GatewayFaultTest {
         byte[] newContent = createContent(100);
         assertError(gateway.getBlob(Digest.compute(newContent)), 503, "UNAVAILABLE", "NO_QUORUM");
         assertError(gateway.sendRequest(gateway.createPut(newContent)), 503, "UNAVAILABLE", "NO_QUORUM");
+    }
+
+    @Test
+    void servesItsPeersBlobsWithAnEmptyDiskAndNoLedgerMember() {
+        LocalCluster cluster = fixture.startCluster(createOptions());
+        List<byte[]> contents = List.of(createContent(100), createContent(3_000_000));
+        contents.forEach(gateway::putBlob);
+        cluster.getManifest().ledger().forEach(member -> cluster.killProcess(member.name()));
+        cluster.killProcess("node-1");
+        cluster.wipeProcess("node-1");
+        cluster.startProcesses(List.of("node-1"));
+        Polling.waitUntil("node-1 listens", ClusterFixture.TIMEOUT, gateway::isListening);
+
+        Polling.waitUntil(
+                "node-1 has a peer's map",
+                ClusterFixture.TIMEOUT,
+                () -> gateway.getBlob(Digest.compute(contents.getFirst())).statusCode() != 503);
+        for (byte[] content : contents) {
+            HttpResponse<byte[]> response = gateway.getBlob(Digest.compute(content));
+            assertThat(response.body()).isEqualTo(content);
+            assertThat(response.headers().firstValue("Epochstore-Epoch")).isEmpty();
+        }
+        assertThat(parseJson(gateway.getPath("/v1/node")).get("epoch").isNull()).isTrue();
+    }
+
+    @Test
+    void getByUrlFindsTheNodesThroughARestartedMemberWithoutAMajority() throws IOException {
+        LocalCluster cluster = fixture.startCluster(createOptions());
+        byte[] content = createContent(100);
+        Digest digest = gateway.putBlob(content);
+        ClusterManifest manifest = cluster.getManifest();
+        Path tokenFile = Files.writeString(fixture.getScratchDirectory().resolve("token"), manifest.adminToken());
+        manifest.ledger().forEach(member -> cluster.killProcess(member.name()));
+        cluster.startProcesses(List.of("ledger-1"));
+        GatewayClient member = new GatewayClient(fixture, "ledger-1");
+        Polling.waitUntil("ledger-1 listens", ClusterFixture.TIMEOUT, member::isListening);
+
+        CommandResult result =
+                Commands.runCli("get", digest, "--url", manifest.listAdminUrls().getFirst(), "--token-file", tokenFile);
+
+        assertThat(result.assertSuccess().stdoutBytes()).isEqualTo(content);
+        assertThat(parseJson(member.getPath("/v1/cluster")).get("epoch").isNull())
+                .isTrue();
     }
 
     @Test
@@ -76,20 +124,12 @@ class GatewayFaultTest {
                 .send(request, BodyHandlers.ofInputStream())
                 .body()) {
             cluster.findProcess("node-1").orElseThrow().destroy();
-            Polling.waitUntil("node-1 stops listening", ClusterFixture.TIMEOUT, () -> !isListening());
+            Polling.waitUntil("node-1 stops listening", ClusterFixture.TIMEOUT, () -> !gateway.isListening());
             assertThat(body.readAllBytes()).isEqualTo(content);
         }
     }
 
     private static ClusterOptions createOptions() {
         return ClusterFixture.createOptions().setNodeCount(3).setRackCount(3);
-    }
-
-    private boolean isListening() {
-        try {
-            return gateway.sendRawRequest("GET /healthz HTTP/1.1", new byte[0]).startsWith("HTTP/1.1 200");
-        } catch (IOException e) {
-            return false;
-        }
     }
 }
