@@ -34,9 +34,10 @@ and needed 77,000 seeds to notice a missing second answer. It now moves the old 
 With votes of 700 ms, the previous code elected nobody in 60 s. An election now took 2.1 s, and 3.8 s with votes of 1.5 s
 (one run each).
 
-One run of 3 members and 6 nodes, on 32 vCPUs at a load average of 93, not compared with the previous code: failover took
+One run of 3 members and 6 nodes, on 32 vCPUs at a load average of 93: failover took
 0.7 to 0.9 s after SIGKILL and 1.0 to 1.1 s after SIGSTOP. The median fresh read took 27 ms with three members and 35 ms with
 two. After all processes were killed, 2 members and 4 nodes served a fresh read in 7.6 s, including the JVMs' start.
+One run of the previous code, at a load of 104, gave 0.7 to 0.9 s, 0.7 to 1.0 s, 25 ms, 14 ms and 8.4 s.
 
 ## Limit
 
