@@ -210,8 +210,10 @@ final class RollingPatch {
             AdminClient client, List<String> names, Map<String, NodeStatus> oldNodesByName) {
         VersionCheck.checkNodes(client, names);
         return client.listFreshNodes().stream()
-                .filter(node -> oldNodesByName.get(node.name()) instanceof NodeStatus old
-                        && node.incarnation() > old.incarnation())
+                .filter(node -> {
+                    NodeStatus old = oldNodesByName.get(node.name());
+                    return old != null && node.incarnation() > old.incarnation();
+                })
                 .map(NodeStatus::name)
                 .toList()
                 .containsAll(names);

@@ -1,12 +1,12 @@
 package io.epochstore.cli.data;
 
-import io.epochstore.client.Evidence;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.Evidence;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.epochstore.cli.data;
 
-import io.epochstore.client.Evidence;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;

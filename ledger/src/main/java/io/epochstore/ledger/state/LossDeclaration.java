@@ -83,7 +83,7 @@ final class LossDeclaration {
         }
         draft.putOperation(operation.withFenceConfirmed());
         List<Integer> nodeIds = operation.nodeIds().stream()
-                .filter(id -> draft.findNode(id) instanceof NodeInfo node && node.lossEpoch() <= operation.epoch())
+                .filter(id -> draft.findNode(id) != null && draft.getNode(id).lossEpoch() <= operation.epoch())
                 .toList();
         for (int nodeId : nodeIds) {
             NodeInfo node = draft.getNode(nodeId);

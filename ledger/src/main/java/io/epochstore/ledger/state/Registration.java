@@ -123,8 +123,9 @@ public final class Registration {
                     "the node belongs to clusterId=%s, and this ledger to clusterId=%s"
                             .formatted(request.clusterId(), state.map().clusterId()));
         }
-        if (VersionGate.findRefusal(state, request) instanceof Response.Failure refusal) {
-            return refusal;
+        Response.Failure versionRefusal = VersionGate.findRefusal(state, request);
+        if (versionRefusal != null) {
+            return versionRefusal;
         }
         if (!isValid(profile)) {
             return createRefusal("name, rack and host need 1 to %d characters, and capacityBytes=%d must be positive"

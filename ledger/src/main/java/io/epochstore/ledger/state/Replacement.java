@@ -82,8 +82,9 @@ final class Replacement {
     static void recordLiveMembers(Draft draft, Set<Integer> changedIds) {
         ClusterMap oldMap = draft.getBase().map();
         List<Integer> liveIds = changedIds.stream()
-                .filter(id ->
-                        draft.getNode(id).isLive() && oldMap.findNode(id) instanceof NodeInfo old && !old.isLive())
+                .filter(id -> draft.getNode(id).isLive()
+                        && oldMap.findNode(id) != null
+                        && !oldMap.getNode(id).isLive())
                 .toList();
         if (liveIds.isEmpty()) {
             return;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** P4: every way in which a partition's {@link PartitionRecord#gate} opens. */
 public final class ReplacementGate {
@@ -40,13 +41,16 @@ public final class ReplacementGate {
             return List.of();
         }
         return IntStream.range(0, state.partitionRecords().size())
-                .filter(partition -> state.partitionRecords().get(partition).gate() instanceof ReplicaSet gate
-                        && isDeclared(state.map(), gate))
+                .filter(partition -> isDeclared(
+                        state.map(), state.partitionRecords().get(partition).gate()))
                 .boxed()
                 .toList();
     }
 
-    private static boolean isDeclared(ClusterMap map, ReplicaSet gate) {
+    private static boolean isDeclared(ClusterMap map, @Nullable ReplicaSet gate) {
+        if (gate == null) {
+            return false;
+        }
         List<NodeInfo> members = gate.listNodeIds().stream()
                 .map(map::findNode)
                 .filter(Objects::nonNull)

@@ -35,7 +35,8 @@ final class Version1Rules {
     static void convertState(Draft draft) {
         for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
             PartitionRecord record = draft.getPartitionRecord(partition);
-            if (record.gate() instanceof ReplicaSet gate) {
+            ReplicaSet gate = record.gate();
+            if (gate != null) {
                 draft.putPartitionRecord(partition, record.withGate(gate.withMarkBits(0)));
             }
             Assignment converted = Assignments.withFormerHolders(
@@ -97,7 +98,8 @@ final class Version1Rules {
                 affectedPartitions.set(partition);
             }
             PartitionRecord record = draft.getPartitionRecord(partition);
-            if (record.gate() instanceof ReplicaSet gate
+            ReplicaSet gate = record.gate();
+            if (gate != null
                     && nodeIds.stream().anyMatch(gate::contains)
                     && countFailed(draft, gate) == ReplicaSet.SIZE) {
                 draft.putPartitionRecord(partition, record.withGate(withDeclaration(gate, true)));
@@ -137,7 +139,7 @@ final class Version1Rules {
 
     private static long countFailed(Draft draft, ReplicaSet set) {
         return set.listNodeIds().stream()
-                .filter(id -> draft.findNode(id) instanceof NodeInfo node && node.health() == NodeHealth.FAILED)
+                .filter(id -> draft.findNode(id) != null && draft.getNode(id).health() == NodeHealth.FAILED)
                 .count();
     }
 
