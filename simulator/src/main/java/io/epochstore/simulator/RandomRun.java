@@ -22,7 +22,8 @@ final class RandomRun {
         environment.countPath("mode." + mode);
         environment.trace(() -> "mode=" + mode);
         environment.network.setEncodingEnabled(environment.drawChance(0.1));
-        Simulation simulation = new Simulation(environment, ClusterShape.drawShape(environment));
+        Simulation simulation =
+                new Simulation(environment, ClusterShape.drawShape(environment, mode.getMinNodeCount()));
         Cluster cluster = simulation.cluster;
         Target target = new Target(cluster);
         Workload workload = new Workload(cluster, simulation.checkers, target, mode == Mode.SINGLE_CRASH);

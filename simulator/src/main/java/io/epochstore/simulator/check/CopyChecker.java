@@ -3,6 +3,7 @@ package io.epochstore.simulator.check;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
@@ -23,7 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Compares what the ledger believes with the copies that are on the disks: I2, I3 and the synced epochs. */
+/** Compares what the ledger believes with the copies that are on the disks: covers, I2, I3 and the synced epochs. */
 final class CopyChecker implements ClusterListener {
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
@@ -71,6 +72,10 @@ final class CopyChecker implements ClusterListener {
         Invariant.TWO_COPIES.require(
                 !diskLossEpochs.isEmpty() || holders.size() >= ReplicaSet.WRITE_QUORUM,
                 () -> describeHolders(blob, "is not on two named nodes"));
+        // A reader may reach exactly the nodes that lack the blob, so this needs no read to find a false "not found".
+        Invariant.NO_FALSE_NOT_FOUND.require(
+                !CoverRule.coversAllSets(map, assignment, id -> !isPresumedHolder(map.getNode(id), blob)),
+                () -> describeHolders(blob, "is absent from a cover"));
         for (SyncedEpoch entry : assignment.syncedEpochs()) {
             NodeInfo node = map.getNode(entry.nodeId());
             Invariant.SYNCED_EPOCH.require(
@@ -97,13 +102,13 @@ final class CopyChecker implements ClusterListener {
 
     /** Whether the incarnation of {@code holder} had ended before {@code node} was asked to enter maintenance. */
     private boolean hasStoppedBefore(NodeInfo holder, NodeInfo node) {
-        long stopEpoch = cluster.getMachine(holder.name()).getStopEpoch();
+        long stopEpoch = cluster.getRegisteredMachine(holder).getStopEpoch();
         return holder.incarnation() <= stopEpoch && stopEpoch < node.stopRequestEpoch();
     }
 
     /** The ledger cannot know of a disk loss until the node registers again, so until then the node counts. */
     private boolean isPresumedHolder(NodeInfo node, SavedBlob blob) {
-        StorageMachine machine = cluster.getMachine(node.name());
+        StorageMachine machine = cluster.getRegisteredMachine(node);
         return machine.holdsCopy(blob.digest) || diskLossEpochs.getOrDefault(node.name(), 0L) >= node.incarnation();
     }
 

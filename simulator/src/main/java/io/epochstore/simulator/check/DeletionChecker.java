@@ -33,9 +33,15 @@ import org.jspecify.annotations.Nullable;
 final class DeletionChecker implements ClusterListener, NetworkObserver {
     private record Copy(StorageMachine machine, Digest digest) {}
 
+    /** A holder's requests for the confirmations of one replica set. */
+    private record ReleaseCheck(Endpoint holder, int partition, long setStartEpoch) {}
+
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
     private final KnownHolders knownHolders;
+
+    /** When the first request of each check arrived. Only a verification after that is evidence. */
+    private final Map<ReleaseCheck, Long> checkStartNanos = new HashMap<>();
 
     /** The epoch of the last write that each copy has acknowledged. */
     private final Map<Copy, Long> writeEpochs = new HashMap<>();
@@ -50,6 +56,13 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     }
 
     @Override
+    public void observeRequest(Endpoint client, Endpoint server, Request request) {
+        if (request instanceof SyncRequest.ConfirmHeld confirm) {
+            recordCheckStart(client, confirm.partition(), cluster.log.getMapAt(confirm.epoch()));
+        }
+    }
+
+    @Override
     public void observeResponse(
             Endpoint client, Endpoint server, Request request, long receiveNanos, Response response) {
         if (response instanceof Response.Stored stored) {
@@ -58,8 +71,7 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
                     stored.epoch());
         } else if (request instanceof SyncRequest.ConfirmHeld confirm && response instanceof Response.Done) {
             StorageMachine machine = Objects.requireNonNull(cluster.findMachine(server));
-            // The member may answer from a verification for an earlier request about the same set.
-            long startNanos = getSetStartNanos(cluster.log.getMapAt(confirm.epoch()), confirm.partition());
+            long startNanos = recordCheckStart(client, confirm.partition(), cluster.log.getMapAt(confirm.epoch()));
             for (LogPage.Entry entry : confirm.entries()) {
                 Invariant.RELEASE.require(
                         findUndeclared(entry.digest()) == null
@@ -73,8 +85,10 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     public void observeRelease(StorageMachine machine, int partition, List<Digest> digests) {
         cluster.environment.countPath(digests.isEmpty() ? "node.release_of_cursors" : "node.release");
         // A copy that is destroyed after its confirmation is the same as one destroyed after the release.
-        long startNanos =
-                getSetStartNanos(Objects.requireNonNull(machine.getNode().findMap()), partition);
+        long startNanos = recordCheckStart(
+                machine.getEndpoint(),
+                partition,
+                Objects.requireNonNull(machine.getNode().findMap()));
         for (Digest digest : digests) {
             writeEpochs.remove(new Copy(machine, digest));
             SavedBlob blob = findUndeclared(digest);
@@ -140,8 +154,14 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
         }
     }
 
-    private long getSetStartNanos(ClusterMap map, int partition) {
-        return cluster.log.getCommitNanos(map.getAssignment(partition).current().startEpoch());
+    /** Returns the time of the first call for this check. */
+    private long recordCheckStart(Endpoint holder, int partition, ClusterMap map) {
+        return checkStartNanos.computeIfAbsent(
+                new ReleaseCheck(
+                        holder,
+                        partition,
+                        map.getAssignment(partition).current().startEpoch()),
+                _ -> cluster.environment.readNanos());
     }
 
     private @Nullable SavedBlob findUndeclared(Digest digest) {

@@ -39,7 +39,7 @@ public final class KnownHolders implements ClusterListener {
         return faultNanos.containsKey(nodeName);
     }
 
-    boolean hasReleasedSince(StorageMachine machine, Digest digest, long startNanos) {
+    public boolean hasReleasedSince(StorageMachine machine, Digest digest, long startNanos) {
         return releaseNanos.getOrDefault(
                         new Release(machine.getName(), cluster.getMap().getPartition(digest)), -1L)
                 >= startNanos;

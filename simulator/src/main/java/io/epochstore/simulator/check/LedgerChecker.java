@@ -97,8 +97,7 @@ public final class LedgerChecker implements ClusterListener {
                 .map(entry -> map.getNode(entry.nodeId()))
                 .filter(node ->
                         node.isLive() && !(isMaintenance && operation.nodeIds().contains(node.id())))
-                .filter(node -> Objects.requireNonNull(cluster.findMachine(node.endpoint()))
-                        .hasRunSince(startNanos))
+                .filter(node -> cluster.getRegisteredMachine(node).hasRunSince(startNanos))
                 .count();
         Invariant.SAFE_REMOVAL.require(
                 copyCount >= SafetyCheck.MIN_LIVE_COPIES,

@@ -45,6 +45,10 @@ public final class SavedBlob {
         return digest;
     }
 
+    public long getEpoch() {
+        return epoch;
+    }
+
     /** Detected losses and damage make a blob unavailable. Only the other faults may make it "not found". */
     public boolean mayBeNotFound() {
         return isDeclaredLost || (exceedsFailureModel() && countFaultsOtherThan(CopyFault.DETECTED_LOSS) > 0);

@@ -15,6 +15,8 @@ import io.epochstore.simulator.cluster.ClusterListener;
 import io.epochstore.simulator.cluster.CopyFault;
 import io.epochstore.simulator.cluster.DataDirectory;
 import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +42,10 @@ public final class SavedBlobs implements ClusterListener {
 
     private final Set<Write> savedWrites = new HashSet<>();
     private final Map<Digest, SavedBlob> savedByDigest = new LinkedHashMap<>();
+
+    /** The writes that a later one of the same blob has replaced. Reads that began earlier still refer to them. */
+    private final List<SavedBlob> replacedWrites = new ArrayList<>();
+
     private final Map<Digest, Long> declarationEpochs = new HashMap<>();
     private Consumer<SavedBlob> saveListener = _ -> {};
 
@@ -104,7 +110,7 @@ public final class SavedBlobs implements ClusterListener {
         blob.isDeclaredLost = epoch < getDeclarationEpoch(digest);
         SavedBlob earlier = savedByDigest.get(digest);
         if (earlier == null || (earlier.exceedsFailureModel() && !blob.exceedsFailureModel())) {
-            savedByDigest.put(digest, blob);
+            Optional.ofNullable(savedByDigest.put(digest, blob)).ifPresent(replacedWrites::add);
             for (long later = epoch + 1; later <= cluster.getMap().epoch(); later++) {
                 followMap(blob, cluster.log.getMapAt(later));
             }
@@ -144,7 +150,7 @@ public final class SavedBlobs implements ClusterListener {
         for (Digest digest : operation.request().digests()) {
             cluster.environment.countPath("blob.declared_lost");
             declarationEpochs.put(digest, map.epoch());
-            Optional.ofNullable(savedByDigest.get(digest)).ifPresent(blob -> blob.isDeclaredLost = true);
+            streamBlobs().filter(blob -> blob.digest.equals(digest)).forEach(blob -> blob.isDeclaredLost = true);
         }
         for (int nodeId : operation.nodeIds()) {
             String name = map.getNode(nodeId).name();
@@ -175,7 +181,8 @@ public final class SavedBlobs implements ClusterListener {
     }
 
     private Stream<SavedBlob> streamBlobs() {
-        return Stream.concat(savedByDigest.values().stream(), partialWrites.values().stream());
+        return Stream.of(savedByDigest.values(), partialWrites.values(), replacedWrites)
+                .flatMap(Collection::stream);
     }
 
     private void addLastingFault(SavedBlob blob, StorageMachine machine, long epoch, long acceptNanos) {

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.cluster;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
@@ -123,6 +124,12 @@ public final class Cluster {
         return List.copyOf(machines);
     }
 
+    public List<StorageMachine> listIntactHolders(Digest digest) {
+        return machines.stream()
+                .filter(machine -> machine.getDirectory().hasIntactCopy(digest))
+                .toList();
+    }
+
     /** Includes the duplicates that were removed. */
     public Stream<StorageMachine> streamAllMachines() {
         return machinesByEndpoint.values().stream();
@@ -130,6 +137,11 @@ public final class Cluster {
 
     public @Nullable StorageMachine findMachine(Endpoint endpoint) {
         return machinesByEndpoint.get(endpoint);
+    }
+
+    /** Returns the machine that registered as {@code node}, even if it is a duplicate that was removed. */
+    public StorageMachine getRegisteredMachine(NodeInfo node) {
+        return Objects.requireNonNull(findMachine(node.endpoint()));
     }
 
     /** Of two machines with this name, returns the one that registered last. */

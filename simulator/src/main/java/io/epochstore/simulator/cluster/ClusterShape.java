@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 public record ClusterShape(
         int nodeCount, int spareCount, int rackCount, int memberCount, int partitionBits, Settings settings) {
     /** Returns a small cluster, with timeouts so short that a run of half a minute passes them often. */
-    public static ClusterShape drawShape(Environment environment) {
+    public static ClusterShape drawShape(Environment environment, int minNodeCount) {
         RandomGenerator random = environment.random;
         Settings settings = Settings.DEFAULTS
                 .withValue("down_timeout", environment.pickElement(List.of("1500ms", "2s", "4s")))
@@ -23,7 +23,7 @@ public record ClusterShape(
                 .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")));
         boolean isLarge = environment.drawChance(0.02);
         return new ClusterShape(
-                isLarge ? random.nextInt(8, 16) : random.nextInt(3, 7),
+                isLarge ? random.nextInt(8, 16) : random.nextInt(minNodeCount, 7),
                 random.nextInt(3),
                 random.nextInt(1, 5),
                 environment.drawChance(0.1) ? 5 : 3,

@@ -183,6 +183,9 @@ public final class DataDirectory {
                             || (damagedDigests.contains(digest)
                                     && damagedSequences.getOrDefault(digest, 0L) >= sequenceLimit),
                     () -> "%s dropped its record of %s, and reports no loss".formatted(nodeName, digest));
+            if (!damagedDigests.contains(digest)) {
+                destructionNanos.put(digest, environment.readNanos());
+            }
             environment.countPath(isReported ? "disk.reported_record_loss" : "disk.record_loss_before_checkpoint");
             reportFault(digest::equals, isReported ? CopyFault.DETECTED_LOSS : CopyFault.UNDETECTED_LOSS);
         }

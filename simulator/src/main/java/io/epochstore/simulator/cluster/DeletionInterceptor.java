@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards a node's calls to its store, and tells the listeners of those that delete copies. */
@@ -17,34 +18,35 @@ record DeletionInterceptor(Cluster cluster, StorageMachine machine, BlobStore st
     }
 
     @Override
+    @SuppressWarnings("unchecked")
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
-        Runnable notification = switch (method.getName()) {
-            case "releasePartition" -> prepareRelease((int) arguments[0]);
-            case "discardDamagedCopy" -> prepareDiscard((Digest) arguments[0]);
-            default -> () -> {};
-        };
+        if (method.getName().equals("releasePartition")) {
+            releasePartition((int) arguments[0]);
+            return null;
+        }
+        if (method.getName().equals("discardDamagedCopy")) {
+            arguments[1] = createDiscardObserver((Digest) arguments[0]).andThen((Consumer<Boolean>) arguments[1]);
+        }
         try {
-            Object result = method.invoke(store, arguments);
-            notification.run();
-            return result;
+            return method.invoke(store, arguments);
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }
     }
 
-    private Runnable prepareRelease(int partition) {
+    private void releasePartition(int partition) {
         List<Digest> digests = machine.getDirectory().listIndexedDigests().stream()
                 .filter(digest -> cluster.getMap().getPartition(digest) == partition)
                 .toList();
         cluster.environment.trace(
                 () -> "%s releases partition=%d, blobCount=%d".formatted(machine, partition, digests.size()));
-        return () -> cluster.notifyListeners(listener -> listener.observeRelease(machine, partition, digests));
+        store.releasePartition(partition);
+        cluster.notifyListeners(listener -> listener.observeRelease(machine, partition, digests));
     }
 
-    private Runnable prepareDiscard(Digest digest) {
-        boolean wasHeld = machine.holdsCopy(digest);
-        return () -> {
-            if (wasHeld && !machine.holdsCopy(digest)) {
+    private Consumer<Boolean> createDiscardObserver(Digest digest) {
+        return isDiscarded -> {
+            if (isDiscarded) {
                 cluster.environment.trace(() -> "%s discards %s".formatted(machine, digest));
                 cluster.notifyListeners(listener -> listener.observeDiscard(machine, digest));
             }

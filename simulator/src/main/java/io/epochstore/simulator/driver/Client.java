@@ -126,7 +126,8 @@ public final class Client {
 
     private void checkIntactCopies(Digest digest, long startNanos) {
         long copyCount = cluster.streamAllMachines()
-                .filter(machine -> machine.getDirectory().hadIntactCopySince(digest, startNanos))
+                .filter(machine -> machine.getDirectory().hadIntactCopySince(digest, startNanos)
+                        || knownHolders.hasReleasedSince(machine, digest, startNanos))
                 .count();
         Invariant.SAVED_ON_QUORUM.require(
                 copyCount >= ReplicaSet.WRITE_QUORUM,
@@ -143,13 +144,13 @@ public final class Client {
         }
     }
 
-    /** A read that starts with the newest map must find a holder that is reachable throughout, named or not. */
+    /** A read whose map is at least as new as the write must find a holder that is reachable throughout, named or not. */
     private Runnable prepareFailureCheck(@Nullable SavedBlob saved) {
-        ClusterMap map = cluster.getMap();
         long startNanos = environment.readNanos();
-        if (saved == null || client.getEpoch() < map.epoch()) {
+        if (saved == null || client.getEpoch() < saved.getEpoch()) {
             return () -> {};
         }
+        ClusterMap map = cluster.log.getMapAt(client.getEpoch());
         return () -> {
             for (StorageMachine machine : cluster.listMachines()) {
                 NodeInfo node = map.findNode(machine.getName());

@@ -82,22 +82,20 @@ final class DiskFaults {
     /** Damages copies of {@code digest} while their nodes are stopped, so that recovery may not find the records. */
     Runnable dropRecords(Digest digest) {
         List<StorageMachine> holders = pickHolders(digest);
-        Runnable endAction = ProcessFaults.stopMachines(holders, StorageMachine.StopKind.KILL);
         for (StorageMachine holder : holders) {
+            holder.stop(StorageMachine.StopKind.KILL);
             if (environment.drawChance(0.5)) {
                 holder.getDirectory().corruptCopy(digest);
             } else {
                 holder.getDirectory().deleteFileOf(digest);
             }
         }
-        return endAction;
+        return () -> holders.forEach(StorageMachine::start);
     }
 
     /** Returns one, all but one, or all of the machines with an intact copy. */
     private List<StorageMachine> pickHolders(Digest digest) {
-        List<StorageMachine> holders = cluster.listMachines().stream()
-                .filter(machine -> machine.getDirectory().hasIntactCopy(digest))
-                .toList();
+        List<StorageMachine> holders = cluster.listIntactHolders(digest);
         return environment.pickElements(
                 holders, environment.pickElement(List.of(1, Math.max(0, holders.size() - 1), holders.size())));
     }

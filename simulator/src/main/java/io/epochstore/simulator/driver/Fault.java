@@ -40,6 +40,7 @@ public enum Fault {
     DUPLICATE_PROCESS,
     CORRUPT_SUMMARY,
     CORRUPT_COPIES,
+    CORRUPT_ALL_COPIES,
     DROP_RECORDS;
 
     /** Whether the fault makes copies faulty. */

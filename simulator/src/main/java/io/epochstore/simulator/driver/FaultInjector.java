@@ -80,10 +80,9 @@ public final class FaultInjector {
     /** Returns the action that ends the fault. */
     private Runnable beginFault(Fault fault, StorageMachine victim) {
         return switch (fault) {
-            case KILL_NODE -> ProcessFaults.stopMachines(List.of(victim), StorageMachine.StopKind.KILL);
-            case KILL_REPLICA_SET ->
-                ProcessFaults.stopMachines(target.listCurrentMembers(), StorageMachine.StopKind.KILL);
-            case POWER_LOSS -> ProcessFaults.stopMachines(List.of(victim), StorageMachine.StopKind.POWER_LOSS);
+            case KILL_NODE -> processes.stopMachines(List.of(victim), StorageMachine.StopKind.KILL);
+            case KILL_REPLICA_SET -> processes.stopMachines(target.listCurrentMembers(), StorageMachine.StopKind.KILL);
+            case POWER_LOSS -> processes.stopMachines(List.of(victim), StorageMachine.StopKind.POWER_LOSS);
             case CRASH_INSIDE_DISK_TASK -> beginIf(victim.isRunning(), () -> disks.haltDisk(victim));
             case CRASH_DURING_RECOVERY -> beginIf(!victim.isDestroyed(), () -> disks.haltRecovery(victim));
             case TOTAL_POWER_LOSS -> processes.cutAllPower();
@@ -107,7 +106,7 @@ public final class FaultInjector {
             // No process can format a directory without space.
             case FULL_DISK -> beginIf(victim.isRunning(), () -> DiskFaults.fillDisk(victim));
             case FAILED_FSYNC -> beginIf(victim.isRunning(), () -> DiskFaults.failFsync(victim));
-            case FAILED_READS -> disks.failReads(victim, target.getDigest());
+            case FAILED_READS -> disks.failReads(victim, target.pickDigest());
             case FAILED_OPENS -> disks.failOpens(victim);
             case CLOCK_JUMP -> runOnce(() -> processes.shiftClocks(victim));
             case KILL_LEDGER_MEMBER -> ProcessFaults.killMembers(List.of(processes.pickMember()));
@@ -122,8 +121,11 @@ public final class FaultInjector {
             case DESTROY_MACHINE -> runOnce(victim::destroy);
             case DUPLICATE_PROCESS -> processes.duplicateProcess(victim);
             case CORRUPT_SUMMARY -> runOnce(() -> victim.getDisk().flipRandomBit(name -> name.endsWith(".summary")));
-            case CORRUPT_COPIES -> runOnce(() -> disks.corruptCopies(target.getDigest()));
-            case DROP_RECORDS -> disks.dropRecords(target.getDigest());
+            case CORRUPT_COPIES -> runOnce(() -> disks.corruptCopies(target.pickDigest()));
+            case CORRUPT_ALL_COPIES ->
+                runOnce(() -> cluster.listMachines()
+                        .forEach(machine -> machine.getDirectory().corruptCopy(target.getDigest())));
+            case DROP_RECORDS -> disks.dropRecords(target.pickDigest());
         };
     }
 

@@ -1,20 +1,24 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
 import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.StorageMachine;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * Decides when faults begin and when the operator acts: at random intervals, shortly after another fault, and shortly
- * after the target partition has got a new replica set.
+ * after the target partition has got a new replica set. Some faults hit all holders of one blob together.
  */
 public final class FaultSchedule implements ClusterListener {
     private static final List<Integer> DURATION_SECONDS = List.of(6, 10, 16, 28);
+
+    private static final Duration DRAIN_TIME = Duration.ofMillis(1500);
 
     private final Cluster cluster;
     private final Environment environment;
@@ -54,6 +58,7 @@ public final class FaultSchedule implements ClusterListener {
     public void runFaults() {
         Duration duration = Duration.ofSeconds(environment.pickElement(DURATION_SECONDS));
         isRunning = true;
+        beginMode();
         cluster.addListener(this);
         repeatRandomly(environment.pickElement(List.of(1500, 4000, 8000)), this::injectTransientFault);
         repeatRandomly(environment.pickElement(List.of(1500, 4000, 20_000)), operator::actRandomly);
@@ -68,7 +73,10 @@ public final class FaultSchedule implements ClusterListener {
         }
         for (int index = 0; index < remainingDestructiveCount; index++) {
             environment.scheduler.schedule(
-                    environment.random.nextLong(duration.toNanos()), this::injectDestructiveFault);
+                    environment.random.nextLong(duration.toNanos()),
+                    environment.drawChance(mode == Mode.TWO_COPIES ? 0.9 : 0.2)
+                            ? this::injectOnEveryHolder
+                            : this::injectDestructiveFault);
         }
         environment.scheduler.runFor(duration);
         isRunning = false;
@@ -82,6 +90,34 @@ public final class FaultSchedule implements ClusterListener {
                         == cluster.getMap().epoch()) {
             scheduleFollowUp();
         }
+    }
+
+    /** Opens the window that the mode's faults are aimed at. */
+    private void beginMode() {
+        long durationNanos = environment.drawNanos(8000, 30_000);
+        StorageMachine member = environment.pickElement(target.listCurrentMembers());
+        switch (mode) {
+            case TWO_COPIES -> {
+                injector.injectFault(Fault.DROP_REPLICATION, member, durationNanos);
+                workload.startBurst(8, 100);
+            }
+            case SPLIT_BRAIN -> injector.injectFault(Fault.ISOLATE_REPLICA_SET, member, durationNanos);
+            case FORMER_HOLDER -> createFormerHolder(member, durationNanos);
+            default -> {}
+        }
+    }
+
+    private void createFormerHolder(StorageMachine member, long outageNanos) {
+        environment.scheduler.runFor(DRAIN_TIME);
+        operator.drainNode(member);
+        environment.scheduler.runFor(DRAIN_TIME);
+        if (environment.drawChance(0.5)) {
+            injector.injectFault(Fault.KILL_REPLICA_SET, member, outageNanos);
+            workload.startBurst(8, 100);
+        } else {
+            injector.injectFault(Fault.CORRUPT_COPIES, member, 0);
+        }
+        repeatRandomly(environment.pickElement(List.of(1000, 12_000)), operator::retireOrResumeDrainedNodes);
     }
 
     private void scheduleFollowUp() {
@@ -101,25 +137,44 @@ public final class FaultSchedule implements ClusterListener {
     }
 
     private void injectTransientFault() {
-        injectAmidTraffic(environment.pickElement(transientFaults));
+        injectAmidTraffic(transientFaults, target.pickMachine(), drawFaultNanos());
     }
 
     private void injectDestructiveFault() {
-        if (remainingDestructiveCount > 0) {
-            remainingDestructiveCount--;
-            injectAmidTraffic(environment.pickElement(destructiveFaults));
-        }
+        injectAmidTraffic(destructiveFaults, target.pickMachine(), drawFaultNanos());
     }
 
-    /** Starts requests, and injects the fault while they are in flight. */
-    private void injectAmidTraffic(Fault fault) {
+    /** One holder gets a destructive fault, and returns while each of the others still has a transient one. */
+    private void injectOnEveryHolder() {
+        List<StorageMachine> holders = environment.pickElements(target.listHoldersOfRarestBlob(), ReplicaSet.SIZE);
+        holders.stream()
+                .limit(1)
+                .forEach(holder -> injectAmidTraffic(destructiveFaults, holder, environment.drawNanos(100, 1000)));
+        holders.stream()
+                .skip(1)
+                .forEach(holder -> injectAmidTraffic(transientFaults, holder, environment.drawNanos(3000, 15_000)));
+    }
+
+    /** Starts requests, and injects one of {@code faults} while they are in flight. */
+    private void injectAmidTraffic(List<Fault> faults, StorageMachine victim, long durationNanos) {
+        if (faults.isEmpty()) {
+            return;
+        }
+        Fault fault = environment.pickElement(faults);
+        if (fault.isDestructive() && remainingDestructiveCount-- <= 0) {
+            return;
+        }
         workload.startBurst(2, 2);
         scheduleAction(environment.drawNanos(0.5, 8), () -> {
             if (mode != Mode.SINGLE_CRASH || !injector.hasActiveFault()) {
-                injector.injectFault(fault, target.pickMachine(), environment.drawNanos(minFaultMillis, 15_000));
+                injector.injectFault(fault, victim, durationNanos);
                 scheduleFollowUp();
             }
         });
+    }
+
+    private long drawFaultNanos() {
+        return environment.drawNanos(minFaultMillis, 15_000);
     }
 
     private void scheduleAction(long delayNanos, Runnable action) {

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.simulator.cluster.Environment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,19 +13,22 @@ public enum Mode {
     SINGLE_CRASH(1, Fault.KILL_NODE, Fault.POWER_LOSS, Fault.PAUSE_NODE, Fault.CRASH_INSIDE_DISK_TASK),
     /** The steps of {@code RoutineWork}, and no other faults. */
     ROUTINE(1),
-    NO_DISK_LOSS(4),
+    NO_DISK_LOSS(3),
     DISK_LOSS(3, Fault.OLD_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.EMPTY_DISK, Fault.DESTROY_MACHINE),
     /** Blobs have only the two copies that were acknowledged, while nodes stop and get old disks. */
-    TWO_COPIES(2, Fault.OLD_DISK, Fault.DROP_REPLICATION, Fault.KILL_NODE),
+    TWO_COPIES(2, Fault.OLD_DISK, Fault.KILL_NODE, Fault.ISOLATE_NODE),
     CORRUPTION(
             3,
             Fault.CORRUPT_COPIES,
             Fault.CORRUPT_COPIES,
-            Fault.CORRUPT_COPIES,
+            Fault.CORRUPT_ALL_COPIES,
+            Fault.CORRUPT_ALL_COPIES,
             Fault.DROP_RECORDS,
             Fault.CORRUPT_SUMMARY),
     /** Replicas keep running apart from the ledger while they are replaced. */
-    SPLIT_BRAIN(2, Fault.DUPLICATE_PROCESS, Fault.ISOLATE_REPLICA_SET),
+    SPLIT_BRAIN(2, Fault.DUPLICATE_PROCESS, Fault.ISOLATE_NODE, Fault.ELECTION),
+    /** A node is drained, and then its copies are the last ones that are live or intact. */
+    FORMER_HOLDER(2, Fault.CORRUPT_COPIES, Fault.KILL_REPLICA_SET),
     ALL_DESTRUCTIVE(
             1, Arrays.stream(Fault.values()).filter(Fault::isDestructive).toArray(Fault[]::new));
 
@@ -42,6 +46,11 @@ public enum Mode {
         return environment.pickElement(Arrays.stream(values())
                 .flatMap(mode -> Collections.nCopies(mode.weight, mode).stream())
                 .toList());
+    }
+
+    /** Returns 4 if the mode needs a node to replace a member with. */
+    public int getMinNodeCount() {
+        return ReplicaSet.SIZE + (this == SPLIT_BRAIN || this == FORMER_HOLDER ? 1 : 0);
     }
 
     /** Enables only some kinds of fault (swarm testing), since a mix of all of them rarely lets any one develop. */

@@ -9,6 +9,7 @@ import io.epochstore.simulator.cluster.LedgerMember;
 import io.epochstore.simulator.cluster.Releases;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.SimulatedLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -19,15 +20,23 @@ final class ProcessFaults {
 
     private final Cluster cluster;
     private final Environment environment;
+    private final List<StorageMachine> stoppedMachines = new ArrayList<>();
 
     ProcessFaults(Cluster cluster) {
         this.cluster = cluster;
         this.environment = cluster.environment;
     }
 
-    static Runnable stopMachines(List<StorageMachine> machines, StorageMachine.StopKind kind) {
+    /** A machine starts again when the last of the overlapping stops has ended. */
+    Runnable stopMachines(List<StorageMachine> machines, StorageMachine.StopKind kind) {
         machines.forEach(machine -> machine.stop(kind));
-        return () -> machines.forEach(StorageMachine::start);
+        stoppedMachines.addAll(machines);
+        return () -> {
+            machines.forEach(stoppedMachines::remove);
+            machines.stream()
+                    .filter(machine -> !stoppedMachines.contains(machine))
+                    .forEach(StorageMachine::start);
+        };
     }
 
     static Runnable killMembers(List<LedgerMember> members) {

@@ -7,6 +7,7 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.StorageMachine;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -38,7 +39,7 @@ final class RandomOperator {
         } else if (choice < 76) {
             submitToRandomNodes(OperationType.RETIRE, _ -> true);
         } else if (choice < 86) {
-            submitToRandomNodes(OperationType.RETIRE, state -> state == NodeState.DRAINED);
+            retireOrResumeDrainedNodes();
         } else if (choice < 90) {
             declareAbsentNodesLost();
         } else if (choice < 95 && !active.isEmpty()) {
@@ -46,6 +47,16 @@ final class RandomOperator {
         } else {
             operator.readViews();
         }
+    }
+
+    void drainNode(StorageMachine machine) {
+        operator.submitOperation(OperationType.DRAIN, List.of(machine.getName()));
+    }
+
+    void retireOrResumeDrainedNodes() {
+        submitToRandomNodes(
+                environment.drawChance(0.7) ? OperationType.RETIRE : OperationType.RESUME,
+                state -> state == NodeState.DRAINED);
     }
 
     /** The operator may be wrong: such a node can be running, or return with its data. */

@@ -3,9 +3,11 @@ package io.epochstore.simulator.driver;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.StorageMachine;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -31,6 +33,11 @@ public final class Target {
         return digest;
     }
 
+    /** Returns that blob, or another of the partition, whose damage reads are less likely to reveal. */
+    Digest pickDigest() {
+        return environment.drawChance(0.6) ? digest : environment.pickElement(listDigests());
+    }
+
     void setDigest(Digest newDigest) {
         digest = newDigest;
     }
@@ -50,11 +57,24 @@ public final class Target {
                 .toList();
     }
 
+    /** Returns the holders of the partition's newest blob among those with the fewest intact copies, but at least two. */
+    List<StorageMachine> listHoldersOfRarestBlob() {
+        return listDigests().reversed().stream()
+                .map(cluster::listIntactHolders)
+                .filter(holders -> holders.size() >= ReplicaSet.WRITE_QUORUM)
+                .min(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+    }
+
     /** Returns mostly a node that the partition names, and otherwise any. */
     public StorageMachine pickMachine() {
         return environment.drawChance(AIM_PROBABILITY)
                 ? cluster.getMachine(environment.pickElement(getAssignment().listNamedNodeIds()))
                 : environment.pickElement(cluster.listMachines());
+    }
+
+    private List<Digest> listDigests() {
+        return environment.contents.keySet().stream().filter(this::contains).toList();
     }
 
     private boolean contains(Digest candidate) {

@@ -7,6 +7,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
@@ -87,6 +88,19 @@ public final class Workload implements ClusterListener {
     }
 
     @Override
+    public void observeAcceptance(LedgerState oldState, Operation operation) {
+        // Clients upload a lost blob again, and the faults follow it, because its declaration must not apply to the new
+        // copies.
+        for (Digest digest : operation.request().digests()) {
+            target.setDigest(digest);
+            if (isRunning && environment.drawChance(0.8)) {
+                environment.scheduler.schedule(
+                        environment.drawNanos(1, 500), () -> writeAndRead(environment.pickElement(clients), digest));
+            }
+        }
+    }
+
+    @Override
     public void observeCommit(LedgerState oldState, Command command, Transition transition) {
         if (isRunning && transition.delta() != null) {
             startBurst(2, 100);
@@ -110,7 +124,7 @@ public final class Workload implements ClusterListener {
             Digest digest = target.createBlob(drawSize());
             digests.add(digest);
             if (environment.getContent(digest).length > Limits.MAX_INLINE_BYTES
-                    || environment.drawChance(retargetProbability)) {
+                    || (cluster.getMap().lostDigests().isEmpty() && environment.drawChance(retargetProbability))) {
                 target.setDigest(digest);
             }
             writeAndRead(client, digest);
