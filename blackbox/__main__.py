@@ -2,40 +2,77 @@
 
 import argparse
 import contextlib
+import itertools
 import pathlib
 import random
 import signal
+import subprocess
 import sys
 import threading
 
 from blackbox.checks.promises import check_record
 from blackbox.checks.record import Record
 from blackbox.endpoint import Endpoint
-from blackbox.events import EventLog, read_events
+from blackbox.events import EventLog, get_time, read_events
 from blackbox.local.cluster import LocalCluster
-from blackbox.local.faults import FAULT_WEIGHTS, FAULTS_BY_NAME, PARTITION_WEIGHTS
+from blackbox.local.faults import FAULTS_BY_NAME, draw_faults
+from blackbox.local.injector import RECOVERY_TIMEOUT_SECONDS
 from blackbox.local.load import start_load
+from blackbox.local.network import enter_private_network
 from blackbox.local.run import record_local_run
+from blackbox.scenarios.catalog import SCENARIOS
+from blackbox.suite import SKIPPED_EXIT_CODE, get_default_job_count, run_suite
 from blackbox.workload.recorder import OPERATION_INTERVAL_SECONDS, Recorder
+
+SCENARIO_REQUEST_INTERVAL_SECONDS = 0.1
+# The optimizing compiler costs more CPU time than it saves in a short run.
+SCENARIO_JVM_OPTION = "--jvm-option=-XX:TieredStopAtLevel=1"
+
+
+def run_tests(arguments):
+    return 0 if run_suite(arguments.patterns, arguments.installation, arguments.jobs, arguments.timeout) else 1
+
+
+def run_scenario(arguments):
+    scenario = SCENARIOS[arguments.name]
+    cluster = LocalCluster(arguments.installation, arguments.output_directory / "cluster", enter_private_network())
+    if scenario.needs_firewall and not cluster.firewall:
+        print(f"blackbox: {arguments.name} needs root, nftables and iproute2", file=sys.stderr)
+        return SKIPPED_EXIT_CODE
+    with start_cluster(cluster, 0, [f"--nodes={scenario.node_count}", SCENARIO_JVM_OPTION]) as record_path:
+        options = {"has_operators": False, "timeout_seconds": arguments.timeout}
+        record_local_run(cluster, [scenario.run], record_path, SCENARIO_REQUEST_INTERVAL_SECONDS, **options)
+    return print_report([record_path], clock_error_seconds=0)
 
 
 def run_local(arguments):
-    faults = [FAULTS_BY_NAME[name] for name in arguments.fault]
+    directory = arguments.output_directory / "cluster"
+    cluster = LocalCluster(arguments.installation, directory, enter_private_network(), arguments.second_installation)
     print(f"seed {arguments.seed}", file=sys.stderr)
-    weights = FAULT_WEIGHTS | (PARTITION_WEIGHTS if "--partitionable" in arguments.cluster_option else {})
-    faults += random.Random(arguments.seed).choices(list(weights), list(weights.values()), k=arguments.random_faults)
-    arguments.output_directory.mkdir(parents=True)
-    record_path = arguments.output_directory / "record.jsonl"
-    cluster = LocalCluster(arguments.installation, arguments.output_directory / "cluster")
+    end_time = get_time() + arguments.duration
+    random_faults = draw_faults(cluster, arguments.seed, arguments.random_faults)
+    faults = itertools.chain(
+        (FAULTS_BY_NAME[name] for name in arguments.fault),
+        itertools.takewhile(lambda _: get_time() < end_time, random_faults),
+    )
+    with contextlib.ExitStack() as stack:
+        record_path = stack.enter_context(start_cluster(cluster, arguments.base_port, arguments.cluster_option))
+        load = arguments.load and stack.enter_context(start_load(cluster, arguments.load, arguments.load_option))
+        options = {"load": load, "timeout_seconds": arguments.timeout}
+        record_local_run(cluster, faults, record_path, arguments.request_interval, **options)
+    return print_report([record_path], clock_error_seconds=0)
+
+
+@contextlib.contextmanager
+def start_cluster(cluster, base_port, options):
+    """Runs `cluster` for the block, and yields the path for its record."""
+    cluster.directory.parent.mkdir(parents=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        cluster.create(arguments.base_port, *arguments.cluster_option)
-        with contextlib.ExitStack() as stack:
-            load = arguments.load and stack.enter_context(start_load(cluster, arguments.load, arguments.load_option))
-            record_local_run(cluster, faults, record_path, arguments.request_interval, load)
+        cluster.create(base_port, *options)
+        yield cluster.directory.with_name("record.jsonl")
     finally:
         cluster.kill_all()
-    return print_report([record_path], clock_error_seconds=0)
 
 
 def run_record(arguments):
@@ -80,15 +117,31 @@ def parse_named_url(text):
 def create_parser():
     parser = argparse.ArgumentParser(prog="blackbox", description="Checks Epochstore's promises from the outside.")
     commands = parser.add_subparsers(required=True)
-    workload = argparse.ArgumentParser(add_help=False)
-    workload.add_argument("--installation", type=parse_path, required=True, help="an unpacked bin/package archive")
+    product = argparse.ArgumentParser(add_help=False)
+    product.add_argument("--installation", type=parse_path, required=True, help="an unpacked bin/package archive")
+    output = argparse.ArgumentParser(add_help=False)
+    output.add_argument("--output-directory", type=parse_path, required=True, help="must not exist")
+    timeout = argparse.ArgumentParser(add_help=False)
+    timeout.add_argument("--timeout", type=int, default=RECOVERY_TIMEOUT_SECONDS, help="seconds for each condition")
+    workload = argparse.ArgumentParser(add_help=False, parents=[product])
     workload.add_argument("--request-interval", type=float, default=0.05, help="mean seconds between a client's reads")
 
-    local = commands.add_parser("local", parents=[workload], help="inject faults into a new local cluster, and check")
+    test = commands.add_parser("test", parents=[timeout], help="run the checker's own tests and the scenarios")
+    test.set_defaults(run=run_tests)
+    test.add_argument("patterns", nargs="*", default=["*"], metavar="PATTERN", help="test names, with wildcards")
+    test.add_argument("--installation", type=parse_path, help="an unpacked archive; by default, this checkout's")
+    test.add_argument("--jobs", type=int, default=get_default_job_count(), help="clusters at a time")
+
+    scenario = commands.add_parser("scenario", parents=[product, output, timeout], help="run one scenario, and check")
+    scenario.set_defaults(run=run_scenario)
+    scenario.add_argument("name", choices=SCENARIOS, metavar="NAME")
+
+    local = commands.add_parser("local", parents=[workload, output, timeout], help="inject random faults, and check")
     local.set_defaults(run=run_local)
-    local.add_argument("--output-directory", type=parse_path, required=True, help="must not exist")
+    local.add_argument("--second-installation", type=parse_path, help="another build, into which processes restart")
     local.add_argument("--fault", nargs="+", default=[], choices=FAULTS_BY_NAME, help="faults to inject first")
     local.add_argument("--random-faults", type=int, default=0, metavar="COUNT")
+    local.add_argument("--duration", type=float, default=float("inf"), help="seconds in which random faults start")
     local.add_argument("--seed", type=int, default=random.getrandbits(32), help="selects the random faults")
     local.add_argument("--load", type=parse_path, metavar="WORKLOAD", help="also run `bench generate` with this file")
     local.add_argument("--load-option", action="append", default=[], help="passed to `bench generate`")
@@ -117,7 +170,7 @@ def main():
     arguments = create_parser().parse_args()
     try:
         return arguments.run(arguments)
-    except (OSError, RuntimeError, ValueError) as error:
+    except (OSError, RuntimeError, ValueError, subprocess.CalledProcessError) as error:
         print(f"blackbox: {error}", file=sys.stderr)
         return 2
 

@@ -35,6 +35,7 @@ class Kind(enum.StrEnum):
     OPERATION = "operation"
     CANCEL = "cancel"
     FAULT = "fault"
+    LOSS = "loss"
     LOAD_RESULT = "load_result"
     ASSERTION = "assertion"
 

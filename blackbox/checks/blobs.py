@@ -4,7 +4,6 @@ from blackbox.checks.record import EpochTimeline
 from blackbox.events import NOT_FOUND, OK, WRONG_CONTENT, Kind
 
 MIN_COPY_COUNT = 2
-DATA_LOSS_FAULTS = ("wipe_node", "restore_node")
 LOAD_VIOLATION_FIELDS = ("wrong_ops", "lost_blobs", "under_replicated_blobs")
 
 
@@ -41,7 +40,7 @@ def check_mismatched_writes(record):
 
 def check_two_copies(record):
     for event in record.select(Kind.LOCATE):
-        lost_count = sum(fault.details["type"] in DATA_LOSS_FAULTS for fault in record.find_faults(event))
+        lost_count = sum(fault.details.get("faulty_copy_count", 0) for fault in record.find_faults(event))
         copy_count = len({*event.details["holders"], *event.details["unknown"]})
         if record.is_saved_before(event):
             is_kept = copy_count + lost_count >= MIN_COPY_COUNT

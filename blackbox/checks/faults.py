@@ -1,11 +1,13 @@
 """Promises about what works, and what must not work, during a fault."""
 
-from blackbox.events import JAVA_CLIENT, OK, Kind
+from blackbox.events import JAVA_CLIENT, NOT_FOUND, OK, Kind
 
 MINORITY_PARTITION = "minority_partition"
 CLOCK_SKEW = "clock_skew"
 FULL_DISK = "full_disk"
 STOP_SAFE_NODE = "stop_safe_node"
+# A set can lack a cover if a member fails before its restarted peer has synced, which takes this long.
+SYNC_SECONDS = 12
 
 
 def check_read_availability(record):
@@ -17,40 +19,45 @@ def check_read_availability(record):
 def check_write_availability(record):
     writes = [event for event in record.select(Kind.WRITE) if event.details.get("stamp") is None]
     for event in _select_with_single_fault(record, writes):
-        if not any(fault.details["type"] == FULL_DISK for fault in record.find_faults(event)):
+        has_full_disk = any(fault.details["type"] == FULL_DISK for fault in record.find_faults(event))
+        if not (has_full_disk and event.outcome == "NO_SPACE"):
             yield event, None if event.outcome == OK else "a write failed with at most one faulty process"
 
 
+def check_miss_availability(record):
+    written = {event.digest for event in record.select(Kind.WRITE)}
+    misses = [event for event in record.select(Kind.READ) if event.digest not in written]
+    for event in _select_with_single_fault(record, misses, SYNC_SECONDS):
+        yield event, None if event.outcome == NOT_FOUND else "a miss failed with at most one faulty process"
+
+
 def check_minority_refusals(record):
-    """Repeats are exempt, since their answer may be that of a request from before the partition."""
+    """Repeated operations are exempt, since their answer may be that of a request from before the partition."""
     first_attempts = {}
     for event in record.select(Kind.OPERATION):
         first_attempts.setdefault(event.details["request"]["reason"], event)
     changes = [event for event in first_attempts.values() if not event.details["request"].get("dry_run")]
-    writes = [event for event in record.select(Kind.WRITE) if not event.details.get("is_duplicate")]
+    writes = record.select(Kind.WRITE)
     for partition in _select_partitions(record):
         for event in _select_on_minority_side(record, partition, writes + changes):
             yield event, "the minority side accepted the request" if event.outcome == OK else None
 
 
 def check_minority_reads(record):
-    """Applies to the blobs that are known to have a copy on the minority side."""
+    """Applies to the blobs that are known to have a copy on the minority side, while that side has no other fault."""
     for partition in _select_partitions(record):
         reads = _select_on_minority_side(record, partition, record.exclude_retired_targets(record.select(Kind.READ)))
         present = {event.digest for event in reads if event.outcome == OK} | _find_located_digests(record, partition)
         for event in reads:
-            if event.digest in present:
+            faulty = _collect_targets(fault for fault in record.find_faults(event) if fault is not partition)
+            if event.digest in present and faulty.isdisjoint(partition.details["targets"]):
                 yield event, None if event.outcome == OK else "the minority side did not serve a blob that it holds"
 
 
-def check_assertions(record):
-    for event in record.select(Kind.ASSERTION):
-        yield event, None if event.outcome == OK else f"expected that {event.details['expectation']}"
-
-
-def _select_with_single_fault(record, events):
+def _select_with_single_fault(record, events, lookback_seconds=0):
     for event in record.exclude_retired_targets(events):
-        outages = [fault for fault in record.find_faults(event) if fault.details["type"] not in (CLOCK_SKEW, FULL_DISK)]
+        faults = record.find_faults(event, lookback_seconds)
+        outages = [fault for fault in faults if fault.details["type"] not in (CLOCK_SKEW, FULL_DISK)]
         is_reachable = _collect_targets(outages).isdisjoint((event.target, event.recorder))
         faulty = _collect_targets(fault for fault in outages if fault.details["type"] != STOP_SAFE_NODE)
         if is_reachable and len(faulty) <= 1:

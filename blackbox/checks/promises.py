@@ -4,7 +4,7 @@ import collections
 import dataclasses
 
 from blackbox.checks import blobs, faults, ledger
-from blackbox.events import Kind
+from blackbox.events import OK, Kind
 
 CHECKS = {
     "durability": blobs.check_durability,
@@ -25,10 +25,12 @@ CHECKS = {
     "idempotency": ledger.check_idempotency,
     "read-availability": faults.check_read_availability,
     "write-availability": faults.check_write_availability,
+    "miss-availability": faults.check_miss_availability,
     "minority-refuses": faults.check_minority_refusals,
     "minority-reads": faults.check_minority_reads,
-    "recovery": faults.check_assertions,
 }
+# The last four need the disks or the state of a scenario, so only recorded assertions check them.
+PROMISES = (*CHECKS, "intact-copies", "true-status", "valid-advice", "recovery")
 # A record that has nothing for one of these is incomplete, and does not pass.
 REQUIRED_PROMISES = ("durability", "read-after-write", "monotonic-epochs", "single-history")
 MAX_EXAMPLE_COUNT = 3
@@ -60,10 +62,19 @@ class Report:
         return "\n".join([*lines, "PASSED" if self.is_passed() else "FAILED"])
 
 
+def check_promise(record, name):
+    """Yields the results of the check of the promise `name`, and of the assertions that name it."""
+    for event in record.select(Kind.ASSERTION):
+        if event.details.get("promise", "recovery") == name:
+            yield event, None if event.outcome == OK else f"expected that {event.details['expectation']}"
+    if name in CHECKS:
+        yield from CHECKS[name](record)
+
+
 def check_record(record):
     report = Report({}, {}, collections.Counter(fault.details["type"] for fault in record.select(Kind.FAULT)))
-    for name, check in CHECKS.items():
-        results = list(check(record))
+    for name in PROMISES:
+        results = list(check_promise(record, name))
         report.checked_counts[name] = len(results)
         if violations := [(event, message) for event, message in results if message]:
             report.violations[name] = violations

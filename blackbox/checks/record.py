@@ -35,25 +35,28 @@ class Record:
             if event.epoch is not None:
                 self.epoch_reports[event.target].append(event)
         self.cluster_timeline = EpochTimeline(itertools.chain(*self.epoch_reports.values()))
+        self._loss_times = {event.digest: event.start for event in self.select(Kind.LOSS)}
+        # By digest, the first acknowledgment that no declared loss follows, and the first that one does.
         self.acknowledgments = {}
+        self._revoked_acknowledgments = {}
         for event in sorted(self.select(Kind.WRITE, Kind.FIND_MISSING), key=lambda event: event.end):
             if event.outcome == OK:
-                self.acknowledgments.setdefault(event.digest, event)
+                self._get_acknowledgments(event.digest, event.start).setdefault(event.digest, event)
 
     def select(self, *kinds):
         return [event for kind in kinds for event in self._events_by_kind[kind]]
 
     def is_saved_before(self, event):
-        """Returns whether the blob of `event` was acknowledged before `event` began."""
-        acknowledgment = self.acknowledgments.get(event.digest)
+        """Returns whether the blob of `event` was acknowledged before `event` began, and not lost since."""
+        acknowledgment = self._get_acknowledgments(event.digest, event.end).get(event.digest)
         if acknowledgment is None:
             return False
         margin = 0 if acknowledgment.recorder == event.recorder else self.clock_error_seconds
         return acknowledgment.end + margin < event.start
 
-    def find_faults(self, event):
-        """Returns the faults that may overlap `event`. A fault lasts until its targets have recovered."""
-        start, end = event.start - self.clock_error_seconds, event.end + self.clock_error_seconds
+    def find_faults(self, event, lookback_seconds=0):
+        """Returns the faults that may overlap `event` or the `lookback_seconds` before it."""
+        start, end = event.start - self.clock_error_seconds - lookback_seconds, event.end + self.clock_error_seconds
         return [fault for fault in self._events_by_kind[Kind.FAULT] if fault.start <= end and start <= fault.end]
 
     def exclude_retired_targets(self, events):
@@ -68,3 +71,7 @@ class Record:
 
     def get_final_history(self):
         return max((event.details["entries"] for event in self.select(Kind.FINAL_HISTORY)), key=len, default=[])
+
+    def _get_acknowledgments(self, digest, time):
+        is_before_loss = time < self._loss_times.get(digest, -math.inf)
+        return self._revoked_acknowledgments if is_before_loss else self.acknowledgments

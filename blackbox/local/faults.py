@@ -3,14 +3,16 @@
 import concurrent.futures
 import contextlib
 import random
-import shutil
 import signal
 import time
 
 from blackbox.events import OK
+from blackbox.local import overlap
 from blackbox.local.damage import damage_all_copies, damage_two_copies
+from blackbox.local.directories import copy_directory, create_empty_directory, restart_on_directory
 from blackbox.local.members import replace_member
 from blackbox.local.missed_writes import miss_writes_around_maintenance, write_without_two_replicas
+from blackbox.scenarios.partitions import old_ledger_disk_keeps_one_history
 from blackbox.workload.blobs import create_blob
 from blackbox.workload.operators import select_names
 
@@ -20,8 +22,6 @@ OUTAGE_SECONDS = (0.2, 1, 3, 5)
 LONG_OUTAGE_SECONDS = 20
 # Longer than a request's deadline of 5 s, so that refusals arrive during the partition.
 PARTITION_SECONDS = 14
-# The processes are ready throughout a partition, so its recovery has a fixed time, as on separate machines.
-RECONNECT_SECONDS = 8
 BACKUP_AGE_SECONDS = 3
 SLOW_REPAIR_RATE = "64KiB"
 PAUSED_REPAIR_RATE = "0"
@@ -81,10 +81,8 @@ def partition_minority(injector):
             blobs = [
                 blob for blob in _sample_saved_blobs(recorder, PARTITION_BLOB_COUNT) if _is_held(injector, blob, names)
             ]
-            details = stack.enter_context(injector.record_fault("minority_partition", names))
-            details.update(in_force=(0, 0), reaches_both_sides=True)
-            stack.callback(time.sleep, RECONNECT_SECONDS)
-            details["in_force"] = stack.enter_context(injector.cluster.partition_processes(names, PARTITION_SECONDS))
+            stack.enter_context(injector.isolate_minority(names))
+        end_time = time.monotonic() + PARTITION_SECONDS
         clients = [client for client in recorder.http_clients if client.endpoint.name in names]
 
         def read_and_write(blob):
@@ -93,20 +91,28 @@ def partition_minority(injector):
 
         with concurrent.futures.ThreadPoolExecutor(PARTITION_BLOB_COUNT) as executor:
             list(executor.map(read_and_write, blobs))
+        time.sleep(max(0, end_time - time.monotonic()))
+    with injector.record_fault("reconnection", names):
+        injector.wait_for_reconnection(names[1:])
+
+
+def switch_member_build(injector):
+    name = _choose_member(injector)
+    injector.cluster.switch_installation(name)
+    with injector.record_fault("switch_member_build", [name]):
+        injector.restart_processes([name])
 
 
 def wipe_node(injector):
-    with injector.take_exclusive_control():
-        _replace_directory(injector, "wipe_node", _choose_node(injector))
+    _replace_directory(injector, "wipe_node", _choose_node(injector), create_empty_directory(injector.cluster))
 
 
 def wipe_member(injector):
-    _replace_directory(injector, "wipe_member", _choose_member(injector))
+    _replace_directory(injector, "wipe_member", _choose_member(injector), create_empty_directory(injector.cluster))
 
 
 def restore_node(injector):
-    with injector.take_exclusive_control():
-        _restore_old_copy(injector, "restore_node", _choose_node(injector))
+    _restore_old_copy(injector, "restore_node", _choose_node(injector))
 
 
 def restore_member(injector):
@@ -145,7 +151,7 @@ def interrupt_drain(injector):
         source = random.choice(nodes)
         others = [node for node in nodes if node is not source]
         target = next((node for node in others if node["rack"] == source["rack"]), others[0])
-        with injector.limit_repair_rate(SLOW_REPAIR_RATE):
+        with injector.change_settings(repair_node_rate=SLOW_REPAIR_RATE):
             for get_victim in (lambda: source["name"], lambda: target["name"], injector.get_leader):
                 operation_id = injector.submit_operation("drain", [source["name"]])
                 _kill_and_cancel(injector, get_victim(), operation_id)
@@ -159,14 +165,14 @@ def remove_last_copies(injector):
         blob = create_blob()
         clients = injector.recorder.http_clients
         injector.expect("a write succeeds", lambda: random.choice(clients).write_blob(blob) == OK)
-        first, second, third = injector.get_fresh(f"/v1/blobs/{blob.digest}")["current"]
+        first, second, third = injector.locate_digest(blob.digest)["current"]
 
         def submit_unsafe(operation_type, *names):
             member = random.choice(injector.admin.members)
             injector.admin.submit_operation(member, operation_type, list(names), is_unsafe=True)
 
         with injector.record_fault("kill_holders", [first, second]):
-            with injector.limit_repair_rate(PAUSED_REPAIR_RATE):
+            with injector.change_settings(repair_node_rate=PAUSED_REPAIR_RATE):
                 submit_unsafe("maintenance", first, second)
                 injector.cluster.kill_processes([first])
                 submit_unsafe("maintenance", second)
@@ -214,13 +220,15 @@ def pause_without_migration(injector):
 def kill_peer_of_safe_node(injector):
     """A node in maintenance is no longer safe to stop once another full copy of one of its partitions is gone."""
     with injector.take_exclusive_control():
-        name, peer_name, _ = injector.get_fresh(f"/v1/blobs/{create_blob().digest}")["current"]
+        name, peer_name, _ = injector.locate_digest(create_blob().digest)["current"]
         injector.wait_for_operation(injector.submit_operation("maintenance", [name]))
 
         def is_withdrawn():
             return not next(node for node in injector.list_nodes() if node["name"] == name)["safe_to_stop"]
 
-        with injector.record_fault("kill_node", [peer_name]), injector.limit_repair_rate(PAUSED_REPAIR_RATE):
+        with injector.record_fault("kill_node", [peer_name]), injector.change_settings(
+            repair_node_rate=PAUSED_REPAIR_RATE
+        ):
             injector.cluster.kill_processes([peer_name])
             injector.expect(f"safe_to_stop of {name} is withdrawn", is_withdrawn)
             injector.restart_processes([peer_name])
@@ -231,7 +239,7 @@ def fill_drain_target(injector):
     with injector.record_fault("full_disk", []):
         with injector.take_exclusive_control():
             name = _choose_node(injector)
-            with injector.limit_repair_rate(PAUSED_REPAIR_RATE):
+            with injector.change_settings(repair_node_rate=PAUSED_REPAIR_RATE):
                 injector.submit_operation("drain", [name])
                 injector.expect("a write fails with NO_SPACE", lambda: _write_filler_blobs(injector))
             injector.admin.submit_operation(injector.admin.members[0], "retire", [name])
@@ -247,7 +255,7 @@ def _write_filler_blobs(injector):
 
 def _start_node(injector):
     """Returns the name of a new PENDING node."""
-    injector.cluster.run_command("spawn")
+    injector.cluster.spawn_process()
     endpoint = injector.cluster.list_nodes()[-1]
     injector.expect(f"{endpoint.name} becomes ready", endpoint.is_ready)
     injector.recorder.start_http_client(endpoint)
@@ -312,26 +320,14 @@ def _pause(injector, fault_type, name, duration_seconds):
 
 
 def _restore_old_copy(injector, fault_type, name):
-    backup_directory = injector.cluster.directory / "backup"
-    with injector.record_fault("pause_for_copy", [name]):
-        injector.cluster.send_signal([name], signal.SIGSTOP)
-        shutil.copytree(injector.cluster.get_data_directory(name), backup_directory)
-        injector.cluster.send_signal([name], signal.SIGCONT)
+    backup_directory = copy_directory(injector, name)
     time.sleep(BACKUP_AGE_SECONDS)
     _replace_directory(injector, fault_type, name, backup_directory)
 
 
-def _replace_directory(injector, fault_type, name, backup_directory=None):
-    data_directory = injector.cluster.get_data_directory(name)
-    with injector.record_fault(fault_type, [name]):
-        injector.cluster.kill_processes([name])
-        shutil.rmtree(data_directory)
-        if backup_directory:
-            backup_directory.rename(data_directory)
-        injector.restart_processes([name])
-        injector.expect(f"{name} becomes ready", injector.cluster.get_endpoint(name).is_ready)
-        if name not in injector.list_member_names():
-            injector.wait_for_full_redundancy()
+def _replace_directory(injector, fault_type, name, replacement_directory):
+    with injector.record_fault(fault_type, [name], faulty_copy_count=int(name not in injector.list_member_names())):
+        restart_on_directory(injector.cluster, name, replacement_directory)
 
 
 # The weights of a random run.
@@ -360,8 +356,29 @@ FAULT_WEIGHTS = {
     kill_peer_of_safe_node: 1,
     damage_two_copies: 2,
     damage_all_copies: 1,
+    overlap.overlap_outages: 6,
+    overlap.fill_node: 6,
+    overlap.revert_node_disk: 10,
+    overlap.corrupt_copies: 6,
+    overlap.make_files_unreadable: 6,
 }
-PARTITION_WEIGHTS = {partition_minority: 4}
-# These run only by name. A new weight would change the faults that each seed draws.
+NETWORK_FAULT_WEIGHTS = {
+    partition_minority: 4,
+    old_ledger_disk_keeps_one_history: 4,
+    overlap.block_rpc_port: 6,
+    overlap.duplicate_node: 6,
+    overlap.declare_running_node_lost: 6,
+}
+SECOND_BUILD_FAULT_WEIGHTS = {overlap.switch_node_build: 8, switch_member_build: 8}
 UNWEIGHTED_FAULTS = (fill_drain_target, miss_writes_around_maintenance, write_without_two_replicas)
-FAULTS_BY_NAME = {fault.__name__: fault for fault in (*FAULT_WEIGHTS, *PARTITION_WEIGHTS, *UNWEIGHTED_FAULTS)}
+FAULTS_BY_NAME = {
+    fault.__name__: fault
+    for fault in (*FAULT_WEIGHTS, *NETWORK_FAULT_WEIGHTS, *SECOND_BUILD_FAULT_WEIGHTS, *UNWEIGHTED_FAULTS)
+}
+
+
+def draw_faults(cluster, seed, count):
+    """Returns `count` random faults among those that `cluster` supports."""
+    weights = FAULT_WEIGHTS | (NETWORK_FAULT_WEIGHTS if cluster.firewall else {})
+    weights |= SECOND_BUILD_FAULT_WEIGHTS if cluster.second_installation else {}
+    return random.Random(seed).choices(list(weights), list(weights.values()), k=count)

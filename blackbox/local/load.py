@@ -21,9 +21,7 @@ class Load:
         self._end_time = self._start_time + sum(phase["duration_s"] for phase in workload["phases"])
         self._bench_command = [cluster.installation / "bin" / "epochstore", "bench"]
         self._result_path = cluster.directory.with_name("load-result.json")
-        token_path = cluster.directory / "load.token"
-        token_path.touch(0o600)
-        token_path.write_text(cluster.get_admin_token(), encoding="utf-8")
+        token_path = cluster.get_admin_token_path()
         arguments = [f"--admin-url={member.url}" for member in cluster.list_members()]
         arguments += [f"--token-file={token_path}", f"--start-time={self._start_time}", f"--output={self._result_path}"]
         self._process = subprocess.Popen([*self._bench_command, "generate", workload_path, *arguments, *options])

@@ -13,11 +13,12 @@ def replace_member(injector):
     """Replaces a member by a new process and back again, so that the recorder's addresses stay valid."""
     cluster = injector.cluster
     old_name = random.choice(injector.list_member_names())
-    cluster.run_command("spawn", "--ledger")
+    cluster.spawn_process("--ledger")
     new_name = cluster.list_members()[-1].name
     _swap_members(injector, new_name, old_name)
     shutil.rmtree(cluster.get_data_directory(old_name))
-    cluster.run_command("restart", old_name)
+    cluster.start_processes([old_name])
+    injector.wait_until_listening(old_name)
     _swap_members(injector, old_name, new_name)
 
 
@@ -38,7 +39,7 @@ def _swap_members(injector, added_name, removed_name):
         }:
             return True
         if not cluster.is_running(added_name):
-            cluster.run_command("restart", added_name)
+            cluster.start_processes([added_name])
         send_change()
         return False
 

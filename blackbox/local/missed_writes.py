@@ -10,7 +10,7 @@ def miss_writes_around_maintenance(injector):
     """A blob that a peer missed must get 3 copies during the maintenance, and one that the node missed, after it."""
     with injector.take_exclusive_control():
         earlier_blob = create_blob()
-        name, peer_name, _ = _locate_blob(injector, earlier_blob)["current"]
+        name, peer_name, _ = injector.locate_digest(earlier_blob.digest)["current"]
         later_blob = injector.expect(
             f"a new blob maps to {name} and {peer_name}", lambda: _try_create_blob(injector, {name, peer_name})
         )
@@ -30,21 +30,17 @@ def write_without_two_replicas(injector):
     """A write must succeed on a substitute while two of its replicas stay dead."""
     with injector.take_exclusive_control():
         blob = create_blob()
-        names = random.sample(_locate_blob(injector, blob)["current"], 2)
+        names = random.sample(injector.locate_digest(blob.digest)["current"], 2)
         with injector.record_fault("kill_holders", names):
             _write_without_replicas(injector, blob, names)
             injector.restart_processes(names)
         _wait_for_three_copies(injector, blob)
 
 
-def _locate_blob(injector, blob):
-    return injector.get_fresh(f"/v1/blobs/{blob.digest}")
-
-
 def _try_create_blob(injector, replica_names):
     """Returns a new blob if its current replicas include `replica_names`, or else None."""
     blob = create_blob()
-    return blob if replica_names.issubset(_locate_blob(injector, blob)["current"]) else None
+    return blob if replica_names.issubset(injector.locate_digest(blob.digest)["current"]) else None
 
 
 def _write_without_replicas(injector, blob, names):
@@ -55,4 +51,4 @@ def _write_without_replicas(injector, blob, names):
 
 
 def _wait_for_three_copies(injector, blob):
-    injector.expect(f"{blob.digest} has 3 holders", lambda: len(_locate_blob(injector, blob)["holders"]) >= 3)
+    injector.expect(f"{blob.digest} has 3 holders", lambda: len(injector.locate_digest(blob.digest)["holders"]) >= 3)

@@ -5,10 +5,13 @@ import re
 import tempfile
 import unittest
 
-from blackbox.checks.promises import CHECKS, check_record
+from blackbox.checks.promises import PROMISES, check_promise, check_record
 from blackbox.checks.record import Record
 from blackbox.events import NO_RESPONSE, NOT_FOUND, OK, WRONG_CONTENT, Event, EventLog, Kind, read_events
+from blackbox.local.faults import FAULTS_BY_NAME
+from blackbox.scenarios.catalog import SCENARIOS
 
+DOCUMENT_PATH = pathlib.Path(__file__).parents[2] / "docs" / "black-box-check.md"
 UNAVAILABLE = "UNAVAILABLE"
 
 
@@ -17,8 +20,8 @@ def create_event(kind, start, outcome=OK, target="node-1", epoch=None, digest="a
     return Event(kind, start, start + 1, recorder, target, outcome, epoch, digest, details)
 
 
-def create_fault(fault_type, *targets):
-    return Event(Kind.FAULT, 10, 20, details={"type": fault_type, "targets": targets, "in_force": [11, 19]})
+def create_fault(fault_type, *targets, **details):
+    return Event(Kind.FAULT, 10, 20, details={"type": fault_type, "targets": targets, "in_force": [11, 19]} | details)
 
 
 def create_history(start, *reasons, first_epoch=1, nodes=(), entry_type="drain"):
@@ -52,7 +55,7 @@ class CheckTest(unittest.TestCase):
     def assert_distinguishes(self, promise, common, kept, broken, clock_error_seconds=0):
         for events, is_broken in ((kept, False), (broken, True)):
             record = Record(sorted(common + events, key=lambda event: event.start), clock_error_seconds)
-            self.assertEqual(is_broken, any(message for _, message in CHECKS[promise](record)), events)
+            self.assertEqual(is_broken, any(message for _, message in check_promise(record, promise)), events)
 
     def test_acknowledged_blob_needs_a_final_read(self):
         self.assert_distinguishes("durability", [WRITE], [create_event(Kind.FINAL_READ, 5)], [])
@@ -68,6 +71,19 @@ class CheckTest(unittest.TestCase):
     def test_clock_error_applies_only_between_recorders(self):
         kept, broken = ([create_event(Kind.READ, 1.1, NOT_FOUND, recorder=name)] for name in ("other", "client"))
         self.assert_distinguishes("read-after-write", [WRITE], kept, broken, clock_error_seconds=0.5)
+
+    def test_declared_loss_excuses_only_later_reads(self):
+        kept, broken = ([create_event(Kind.READ, start, NOT_FOUND)] for start in (6, 2))
+        self.assert_distinguishes("read-after-write", [WRITE, create_event(Kind.LOSS, 5)], kept, broken)
+
+    def test_declared_loss_excuses_only_its_blob(self):
+        kept, broken = ([create_event(Kind.LOSS, 5, digest=digest)] for digest in "ab")
+        self.assert_distinguishes("durability", [WRITE], kept, broken)
+
+    def test_upload_ends_declared_loss(self):
+        common = [WRITE, create_event(Kind.LOSS, 2), create_event(Kind.FINAL_READ, 8, NOT_FOUND)]
+        for promise in ("read-after-write", "durability"):
+            self.assert_distinguishes(promise, common, [], [create_event(Kind.WRITE, 5)])
 
     def test_wrong_content(self):
         kept, broken = ([create_event(Kind.READ, 2, outcome)] for outcome in (OK, WRONG_CONTENT))
@@ -88,7 +104,7 @@ class CheckTest(unittest.TestCase):
 
     def test_only_a_lost_disk_excuses_a_single_copy(self):
         common = [WRITE, create_event(Kind.LOCATE, 12, holders=["node-1"], unknown=[])]
-        kept, broken = ([create_fault(fault_type, "node-2")] for fault_type in ("wipe_node", "kill_node"))
+        kept, broken = ([create_fault("restart", "node-2", faulty_copy_count=count)] for count in (1, 0))
         self.assert_distinguishes("two-copies", common, kept, broken)
 
     def test_stale_write_is_refused(self):
@@ -166,6 +182,20 @@ class CheckTest(unittest.TestCase):
             self.assert_distinguishes(promise, common, [create_fault("kill_node", "node-1")], broken)
             self.assert_distinguishes(promise, common, [create_fault("kill_several", "node-2", "node-3")], broken)
 
+    def test_only_a_recent_second_fault_excuses_a_failed_miss(self):
+        common = [create_fault("kill_node", "node-2")]
+        common.append(Event(Kind.FAULT, 21, 60, details={"type": "kill_node", "targets": ["node-3"]}))
+        kept, broken = ([create_event(Kind.READ, start, UNAVAILABLE)] for start in (25, 40))
+        self.assert_distinguishes("miss-availability", common, kept, broken)
+
+    def test_full_disk_excuses_only_no_space(self):
+        kept, broken = ([create_event(Kind.WRITE, 12, outcome)] for outcome in ("NO_SPACE", UNAVAILABLE))
+        self.assert_distinguishes("write-availability", [create_fault("full_disk")], kept, broken)
+
+    def test_minority_refuses_duplicate_writes(self):
+        kept, broken = ([create_event(Kind.WRITE, 12, outcome, is_duplicate=True)] for outcome in ("NO_QUORUM", OK))
+        self.assert_distinguishes("minority-refuses", [PARTITION], kept, broken)
+
     def test_only_a_retired_node_may_stay_down(self):
         common = [WRITE, create_event(Kind.READ, 2, NO_RESPONSE)]
         entry_types = ("retire_done", "retire")
@@ -201,13 +231,24 @@ class CheckTest(unittest.TestCase):
         kept, broken = ([create_event(Kind.ASSERTION, 0, outcome, expectation="x")] for outcome in (OK, "TIMEOUT"))
         self.assert_distinguishes("recovery", [], kept, broken)
 
+    def test_assertion_counts_for_its_promise(self):
+        kept, broken = (
+            [create_event(Kind.ASSERTION, 0, "TIMEOUT", expectation="x", promise=name)]
+            for name in ("recovery", "true-status")
+        )
+        self.assert_distinguishes("true-status", [], kept, broken)
+
     def test_empty_record_does_not_pass(self):
         self.assertFalse(check_record(Record([])).is_passed())
 
     def test_document_lists_every_promise(self):
-        text = (pathlib.Path(__file__).parents[2] / "docs" / "black-box-check.md").read_text(encoding="utf-8")
+        text = DOCUMENT_PATH.read_text(encoding="utf-8")
         section = text.split("## Promises")[1].split("\n## ")[0]
-        self.assertEqual(list(CHECKS), re.findall(r"^\| `([a-z-]+)` \|", section, re.MULTILINE))
+        self.assertEqual(list(PROMISES), re.findall(r"^\| `([a-z-]+)` \|", section, re.MULTILINE))
+
+    def test_document_lists_every_scenario_and_fault(self):
+        text = DOCUMENT_PATH.read_text(encoding="utf-8")
+        self.assertEqual([], [name for name in (*SCENARIOS, *FAULTS_BY_NAME) if f"`{name}`" not in text])
 
 
 class EventLogTest(unittest.TestCase):

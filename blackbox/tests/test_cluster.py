@@ -1,6 +1,6 @@
 """Tests on a real cluster: a short run passes, and each seeded defect breaks its promise.
 
-EPOCHSTORE_INSTALLATION names an unpacked package to test instead of this checkout, and EPOCHSTORE_BASE_PORT the ports.
+`bin/blackbox test` sets EPOCHSTORE_INSTALLATION to the package under test. EPOCHSTORE_BASE_PORT selects the ports.
 """
 
 import contextlib
@@ -8,8 +8,6 @@ import os
 import pathlib
 import shutil
 import signal
-import subprocess
-import tarfile
 import tempfile
 import unittest
 import warnings
@@ -27,17 +25,10 @@ from blackbox.workload.recorder import Recorder
 REQUEST_INTERVAL_SECONDS = 0.1
 BLOB_SIZE = 1000
 REVERTING_LAUNCHER = """#!/bin/sh
-cd "{directory}" && rm -r cluster/node-* && cp -a old/* cluster && exec "{installation}/bin/epochstore" "$@"
+name=$(basename "$3" .conf)
+[ "$1" != server ] || (cd "{directory}" && rm -r "cluster/$name" && cp -a "old/$name" cluster)
+exec "{installation}/bin/epochstore" "$@"
 """
-
-
-def prepare_installation(directory):
-    if "EPOCHSTORE_INSTALLATION" in os.environ:
-        return pathlib.Path(os.environ["EPOCHSTORE_INSTALLATION"]).resolve()
-    command = [pathlib.Path(__file__).parents[2] / "bin" / "package", directory]
-    with tarfile.open(subprocess.check_output(command, text=True).strip()) as archive:
-        archive.extractall(directory / "installation")
-    return next((directory / "installation").iterdir())
 
 
 class ClusterTestCase(unittest.TestCase):
@@ -46,7 +37,7 @@ class ClusterTestCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.directory = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory())).resolve()
-        cls.cluster = LocalCluster(prepare_installation(cls.directory), cls.directory / "cluster")
+        cls.cluster = LocalCluster(pathlib.Path(os.environ["EPOCHSTORE_INSTALLATION"]), cls.directory / "cluster")
         cls.addClassCleanup(cls.cluster.kill_all)
         cls.cluster.create(int(os.environ.get("EPOCHSTORE_BASE_PORT", 0)), "--nodes", "4")
 
@@ -139,10 +130,14 @@ class DefectiveInstallationTest(ClusterTestCase):
         script = REVERTING_LAUNCHER.format(directory=self.directory, installation=self.cluster.installation)
         (installation / "bin" / "epochstore").write_text(script)
 
-        def write_blobs(injector):
+        def write_and_restart(injector):
             for client in injector.recorder.http_clients:
                 client.write_blob(create_blob(BLOB_SIZE))
+            faults.kill_cluster(injector)
+            # This skips the wait for a repair that cannot happen.
+            injector.recorder.stop_workload()
 
         cluster = LocalCluster(installation, self.cluster.directory)
-        record_local_run(cluster, (write_blobs, faults.kill_cluster), self.record_path, REQUEST_INTERVAL_SECONDS)
+        self.addCleanup(cluster.kill_all)
+        record_local_run(cluster, [write_and_restart], self.record_path, REQUEST_INTERVAL_SECONDS)
         self.assertIn("durability", self.create_report().violations)

@@ -3,7 +3,7 @@
 import random
 import uuid
 
-from blackbox.events import OK, Kind, get_time
+from blackbox.events import NO_RESPONSE, OK, Kind, get_time
 
 HISTORY_OVERLAP_EPOCHS = 3
 MAX_HISTORY_LIMIT = 100_000
@@ -13,19 +13,23 @@ class AdminClient:
     def __init__(self, members, log):
         self.members = members
         self._log = log
+        # These are asked last, since a paused member delays each request by its whole timeout.
+        self._silent_members = set()
         self._last_history_epochs = {member.name: 0 for member in members}
 
     def get_fresh(self, path, member=None):
         """Returns an answer to `GET path` that is not stale, from `member` or else from any, or None."""
-        for candidate in [member] if member else random.sample(self.members, len(self.members)):
+        candidates = sorted(random.sample(self.members, len(self.members)), key=self._silent_members.__contains__)
+        for candidate in [member] if member else candidates:
             response = candidate.send_request("GET", path)
+            (self._silent_members.add if response.outcome == NO_RESPONSE else self._silent_members.discard)(candidate)
             answer = response.parse_json()
             if response.outcome == OK and not answer["stale"]:
                 return answer
         return None
 
     def observe_member(self, member):
-        """Records the epoch of `member` and the end of its history."""
+        """Records the epoch of `member` and the end of its history. Returns whether that history was fresh."""
         start = get_time()
         response = member.send_request("GET", "/v1/cluster")
         answer = response.parse_json()
@@ -34,7 +38,7 @@ class AdminClient:
             Kind.STATUS, start, target=member.name, outcome=response.outcome, epoch=answer.get("epoch"), details=details
         )
         after_epoch = max(0, self._last_history_epochs[member.name] - HISTORY_OVERLAP_EPOCHS)
-        self.record_history(member, Kind.HISTORY, after_epoch)
+        return self.record_history(member, Kind.HISTORY, after_epoch)
 
     def record_history(self, member, kind, after_epoch):
         """Returns whether `member` gave a fresh answer."""

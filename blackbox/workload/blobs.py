@@ -37,6 +37,11 @@ def create_blob(size=None):
     return Blob(seed, size, compute_digest(random.Random(seed).randbytes(size)))
 
 
+def get_partition_index(blob, partition_count):
+    """The leading bits of a digest select its partition."""
+    return int(blob.digest, 16) * partition_count >> 256
+
+
 def create_large_blob():
     """Returns a blob within one byte of a size limit, or of a log-uniform size from 64 KiB to `MAX_LARGE_SIZE`."""
     if random.random() < 0.5:

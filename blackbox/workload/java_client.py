@@ -11,6 +11,7 @@ from blackbox.workload.blobs import choose_range, compute_digest, create_blob, c
 
 DRIVER_SOURCE = pathlib.Path(__file__).with_name("ClientDriver.java")
 JVM_OPTIONS = ("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-Xmx512m")
+FAST_START_JVM_OPTIONS = ("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
 LARGE_BLOB_FRACTION = 0.02
 
 
@@ -19,7 +20,8 @@ class JavaClient:
         self._log = log
         self._pool = pool
         java = pathlib.Path(os.environ["JAVA_HOME"], "bin", "java")
-        command = [java, *JVM_OPTIONS, "--class-path", installation / "lib" / "*", DRIVER_SOURCE, *seeds]
+        command = [java, *JVM_OPTIONS, *FAST_START_JVM_OPTIONS]
+        command += ["--class-path", installation / "lib" / "*", DRIVER_SOURCE, *seeds]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self._read_answer()
 

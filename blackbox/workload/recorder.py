@@ -38,6 +38,8 @@ class Recorder:
         self.admin = AdminClient(members, log)
         self.http_clients = []
         self.pool = BlobPool()
+        # The blobs of scenarios, which the load does not access.
+        self.directed_pool = BlobPool()
         self.min_node_count = MIN_NODE_COUNT
         self._request_interval_seconds = request_interval_seconds
         self._stop_event = threading.Event()
@@ -86,13 +88,19 @@ class Recorder:
         if self._errors:
             raise self._errors.pop(0)
 
-    def record_final_state(self):
+    def is_stopped(self):
+        return self._stop_event.is_set()
+
+    def list_acknowledged_blobs(self):
+        return list({*self.pool.saved, *self.directed_pool.saved})
+
+    def record_final_state(self, timeout_seconds=FINAL_TIMEOUT_SECONDS):
         """Records each member's whole history, and a read of every saved blob. No fault may be in force."""
         for member in self.admin.members:
             record_history = functools.partial(self.admin.record_history, member, Kind.FINAL_HISTORY, 0)
-            wait_until(record_history, FINAL_TIMEOUT_SECONDS)
+            wait_until(record_history, timeout_seconds)
         clients = [client for client in self.http_clients if client.endpoint.is_ready()] or self.http_clients
-        deadline = get_time() + FINAL_TIMEOUT_SECONDS
+        deadline = get_time() + timeout_seconds
 
         def read_blob(blob):
             def try_read():
@@ -101,7 +109,7 @@ class Recorder:
             wait_until(try_read, deadline - get_time())
 
         with concurrent.futures.ThreadPoolExecutor(FINAL_READ_THREAD_COUNT) as executor:
-            list(executor.map(read_blob, set(self.pool.saved)))
+            list(executor.map(read_blob, self.list_acknowledged_blobs()))
 
     def _observe_member(self, member):
         self.admin.observe_member(member)
@@ -118,7 +126,7 @@ class Recorder:
             client.endpoint.close_connection()
 
     def _start_loop(self, action, mean_interval_seconds, is_operator=False):
-        lock = threading.Lock()
+        lock = threading.RLock()
         (self._operator_locks if is_operator else self._client_locks).append(lock)
 
         def run_loop():
