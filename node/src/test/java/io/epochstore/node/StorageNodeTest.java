@@ -193,8 +193,6 @@ class StorageNodeTest extends NodeTestBase {
 
     @Test
     void fetchesABlobThatAClientWasAskedForOnlyAfterADelay() {
-        // Logs are checked at each full second and announced within the next, which is at most 1.5 s after this moment.
-        scheduler.runFor(Duration.ofMillis(2500).minusNanos(scheduler.readNanos()));
         byte[] content = new byte[Limits.MAX_INLINE_BYTES + 1];
         Digest digest = Digest.compute(content);
         assertFailure(call(1, new Commit(firstEpoch, digest, 0)), ErrorCode.CONTENT_NEEDED);

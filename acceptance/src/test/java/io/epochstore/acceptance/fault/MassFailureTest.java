@@ -2,6 +2,7 @@ package io.epochstore.acceptance.fault;
 
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
@@ -9,6 +10,10 @@ import io.epochstore.acceptance.fixture.LedgerObserver;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.LoopDisk;
 import io.epochstore.acceptance.fixture.SavedBlob;
+import io.epochstore.client.BlobNotFoundException;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OperationFailedException;
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
@@ -91,11 +96,10 @@ class MassFailureTest {
         checkPowerLoss(
                 cluster -> {
                     cluster.processes().killProcess("node-1");
-                    cluster.waitForHealth("node-1", NodeHealth.DOWN);
                     cluster.admin()
                             .waitUntil(
                                     "the peers of node-1 to sync",
-                                    TIMEOUT,
+                                    Duration.ofSeconds(12),
                                     () -> havePeersSynced(cluster.observer().getCurrentMap(), "node-1"));
                 },
                 _ -> {});
@@ -108,7 +112,13 @@ class MassFailureTest {
             cluster.waitForHealthCheck("NO_COVER");
             cluster.load().saveBlobs(100, 1024);
             cluster.load().assertAllReadable();
+            Digest absentDigest = Digest.compute(new byte[] {1, 2, 3});
+            EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(2)));
+            assertThatThrownBy(() -> client.get(absentDigest)).isInstanceOf(OperationFailedException.class);
+
             cluster.runOperation(OperationType.DECLARE_LOSS, "node-1");
+
+            assertThatThrownBy(() -> fixture.getClient().get(absentDigest)).isInstanceOf(BlobNotFoundException.class);
         });
     }
 

@@ -55,7 +55,8 @@ public final class FailurePolicy {
         }
         ClusterMap map = maps.getMapAt(nanos);
         Assignment assignment = map.getAssignment(map.getPartition(blob.digest()));
-        Predicate<NodeInfo> isImpaired = node -> isSilent.test(node.name()) || isCatchingUp(node, assignment, nanos);
+        Predicate<NodeInfo> isImpaired = node -> isSilent.test(node.name())
+                || isCatchingUp(node, assignment, !operation.kind().isWrite() && blob.isAbsent(), nanos);
         return Stream.concat(Stream.of(assignment.current()), assignment.previous().stream())
                 .map(set -> set.listNodeIds().stream()
                         .map(map::getNode)
@@ -64,12 +65,17 @@ public final class FailurePolicy {
                 .anyMatch(impairedCount -> impairedCount >= (hasMajority ? 2 : 1));
     }
 
-    /** Only a restarted node counts. A new member of an ordinary move does not, or one crash would excuse failures. */
-    private boolean isCatchingUp(NodeInfo node, Assignment assignment, long nanos) {
+    /**
+     * Only a restarted node counts. A new member of an ordinary move does not, or one crash would excuse failures. A full
+     * holder without a cover has caught up for everything but a miss.
+     */
+    private boolean isCatchingUp(NodeInfo node, Assignment assignment, boolean isMiss, long nanos) {
         return assignment.previous().stream()
                         .anyMatch(set -> set.contains(node.id())
                                 && node.hasRestartedSince(set)
-                                && assignment.getSyncedEpoch(node.id()) < set.endEpoch())
+                                && (isMiss
+                                        ? assignment.getSyncedEpoch(node.id()) < set.endEpoch()
+                                        : !assignment.isFullHolder(node.id())))
                 && hasFault(node.name(), Fault::stopsProcess, Long.MIN_VALUE, nanos);
     }
 

@@ -7,6 +7,13 @@ import io.epochstore.bench.RunClock;
 import io.epochstore.bench.blob.KnownBlob;
 import io.epochstore.bench.workload.Action;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.ReportRule;
+import io.epochstore.core.map.SyncedEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +24,7 @@ class FailurePolicyTest {
     private static final KnownBlob PRELOADED = new KnownBlob(new Digest(0, 0, 0, 1), 1, Long.MIN_VALUE);
     private static final KnownBlob ABSENT = new KnownBlob(new Digest(0, 0, 0, 2), -1, 0);
 
-    private final MapTimeline maps = new MapTimeline(Fixtures.createMap(1, 6, 0));
+    private MapTimeline maps = new MapTimeline(Fixtures.createMap(1, 6, 0));
     private final List<Fault> faults = new ArrayList<>();
 
     @Test
@@ -50,6 +57,33 @@ class FailurePolicyTest {
 
         assertThat(isPermitted(OperationKind.GET, ABSENT, 12)).isTrue();
         assertThat(isPermitted(OperationKind.GET, PRELOADED, 12)).isFalse();
+    }
+
+    @Test
+    void permitsOnlyMissesWhileARestartedFullHolderLacksACover() {
+        ClusterMap map = Fixtures.createMap(1, 6, 0);
+        NodeInfo node = map.getNode(1);
+        var assignment = new Assignment(
+                new ReplicaSet(0, 1, 2, 2, 0, 0),
+                List.of(new ReplicaSet(0, 1, 2, 1, 2, 0)),
+                List.of(new SyncedEpoch(1, ReportRule.UNCOVERED_SYNCED_EPOCH), new SyncedEpoch(2, 1)),
+                List.of(),
+                1);
+        maps = new MapTimeline(new MapDelta(
+                        2,
+                        List.of(node.withIncarnation(node.profile(), node.storeId(), 2, 1)),
+                        List.of(),
+                        List.of(new MapDelta.Change(0, assignment)),
+                        null,
+                        null,
+                        0)
+                .applyTo(map));
+        addFault(Action.KILL, Set.of(), "node-0");
+        faults.add(new Fault(Action.KILL, Set.of("node-1"), Set.of(), 0, RunClock.toNanos(1)));
+
+        assertThat(isPermitted(OperationKind.GET, ABSENT, 12)).isTrue();
+        assertThat(isPermitted(OperationKind.PUT, PRELOADED, 12)).isFalse();
+        assertThat(isPermitted(OperationKind.FIND_MISSING, PRELOADED, 12)).isFalse();
     }
 
     @Test

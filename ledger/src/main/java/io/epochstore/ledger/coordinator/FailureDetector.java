@@ -112,7 +112,7 @@ final class FailureDetector {
                 observed.isResponsive() && !isSuspectedByMost && !isPortBlocked, timers.getHoldNanos(), nowNanos);
         // The delay starts again after a mass failure, whose nodes do not all return in the same second.
         boolean isOverdue = timers.down.hasHeldFor(
-                isDown && MassFailure.isInService(node) && !isMassFailure,
+                isDown && (MassFailure.isInService(node) || ledger.getState().isLost(node)) && !isMassFailure,
                 settings.getValue(Setting.REPAIR_DELAY),
                 nowNanos);
 

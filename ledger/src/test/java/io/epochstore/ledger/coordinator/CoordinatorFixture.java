@@ -114,6 +114,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     boolean isLeader = true;
     boolean hasQuorum = true;
+    boolean answersProbes = true;
     int sentRequestCount;
     long blobsPerPartition = 10;
 
@@ -172,7 +173,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         if (target.equals(MEMBER)) {
-            loop.execute(() -> coordinator.handleRequest(request, handler));
+            loop.execute(() ->
+                    coordinator.handleRequest(request, response -> handler.accept(answersProbes ? response : TIMEOUT)));
             return;
         }
         sentRequestCount++;

@@ -188,4 +188,17 @@ class FailureDetectorTest {
         assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
         assertThat(fixture.listCheckCodes()).contains("MAINTENANCE_EXPIRED");
     }
+
+    @Test
+    void nodeThatDiesInMaintenanceFailsOnceItsMaintenanceHasExpired() {
+        fixture.changeSetting("maintenance_timeout", "60s");
+        fixture.changeSetting("repair_delay", "10s");
+        fixture.runOperation(OperationType.MAINTENANCE, "node-1");
+        fixture.nodes.get("node-1").setRunning(false);
+
+        fixture.runSeconds(55);
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.DOWN);
+
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.FAILED, 20);
+    }
 }

@@ -27,16 +27,16 @@ class MemberQuorumTest {
     @Test
     void waitsWithAnOldDiskAndTheHalfOfTheNodesThatMissedADecision() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
-            List<StubNode> nodes = ledger.startNodes(2);
+            List<StubNode> nodes = ledger.startNodes(6);
             saveDiskOfRunningMember(ledger, 2);
             ledger.stopMembers(3);
-            nodes.get(1).setReachable(false);
+            nodes.subList(3, 6).forEach(node -> node.setReachable(false));
             ledger.setScrubRate(1, 1);
             long epoch = ledger.getEpoch(1);
             ledger.stopMembers(1, 2);
             ledger.restoreDisk(2);
-            nodes.get(0).setReachable(false);
-            nodes.get(1).setReachable(true);
+            nodes.subList(0, 3).forEach(node -> node.setReachable(false));
+            nodes.subList(3, 6).forEach(node -> node.setReachable(true));
 
             ledger.startMembers(2, 3);
             assertNoEpoch(ledger, 2);

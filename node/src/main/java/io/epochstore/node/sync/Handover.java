@@ -36,10 +36,11 @@ final class Handover {
             context.loop().schedule(POLL_INTERVAL_NANOS, this::start);
             return;
         }
-        if (context.store().listPartitionUsage().isEmpty()) {
+        if (context.store().getStatus().blobCount() > 0
+                && context.store().listPartitionUsage().isEmpty()) {
             // A store that has lost its checkpoint lists no partition until it learns their number.
-            context.store()
-                    .activate(Math.max(map.epoch(), context.store().getLastIncarnation()) + 1, map.partitionBits());
+            // The incarnation must be a real epoch: the next start reports it, and a higher one would stop the ledger.
+            context.store().activate(map.epoch(), map.partitionBits());
         }
         releaser.releaseAllPartitions(endpoint);
         context.store().awaitWrites(this::checkProgress);

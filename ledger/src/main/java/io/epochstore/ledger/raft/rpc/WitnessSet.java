@@ -15,6 +15,9 @@ public record WitnessSet(List<UUID> storeIds) {
     private static final int MIN_MARK_COUNT = 3;
     private static final int NODES_PER_MARK = 10;
 
+    /** The nodes that a read quorum shares with every write quorum, since one of them may have an old disk. */
+    private static final int SHARED_NODE_COUNT = 2;
+
     public static boolean isWitness(NodeInfo node) {
         return node.health() != NodeHealth.FAILED && node.state() != NodeState.RETIRED;
     }
@@ -22,12 +25,14 @@ public record WitnessSet(List<UUID> storeIds) {
     /** Returns {@code k}: how many of the nodes must store the mark of a decision. */
     public int getWriteQuorum() {
         int nodeCount = storeIds.size();
-        return Math.min(Math.ceilDiv(nodeCount, 2), Math.max(MIN_MARK_COUNT, nodeCount / NODES_PER_MARK));
+        return nodeCount <= SHARED_NODE_COUNT
+                ? nodeCount
+                : Math.min(nodeCount - 1, Math.max(MIN_MARK_COUNT, nodeCount / NODES_PER_MARK));
     }
 
-    /** Returns how many answers include a node of every write quorum. For an empty set that number is unattainable. */
+    /** Returns how many answers are needed to find every mark. For an empty set that number is unattainable. */
     public int getReadQuorum() {
-        return storeIds.size() - getWriteQuorum() + 1;
+        return storeIds.size() - getWriteQuorum() + Math.clamp(storeIds.size(), 1, SHARED_NODE_COUNT);
     }
 
     public long countResponders(Set<UUID> responderIds) {

@@ -32,7 +32,7 @@ class AdmissionRuleTest {
             List.of());
 
     @ParameterizedTest
-    @CsvSource({"1, 1, 1", "2, 1, 2", "3, 2, 2", "6, 3, 4", "39, 3, 37", "240, 24, 217"})
+    @CsvSource({"1, 1, 1", "2, 2, 2", "3, 2, 3", "4, 3, 3", "6, 3, 5", "39, 3, 38", "240, 24, 218"})
     void needsAWriteQuorumWithAllMembersAndAReadQuorumWithAMajority(int nodeCount, int writeQuorum, int readQuorum)
             throws IOException {
         LogSummary log = createLog(2, nodeCount);

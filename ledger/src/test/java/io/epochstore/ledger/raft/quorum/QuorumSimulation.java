@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /**
  * Elections, commits and admissions by the real rules, in a random order, under changing partitions and with one disk that
  * is exchanged for older copies. A request and its reply are one step, and a procedure may pause between any two steps.
- * Log entries replace storage nodes and voters.
+ * Log entries replace storage nodes and voters, and one storage node repeatedly loses its mark.
  */
 final class QuorumSimulation {
     /** A deviation from the rules or from their failure model. */
@@ -175,6 +175,9 @@ final class QuorumSimulation {
             if (random.nextInt(3) == 0) {
                 exchangeDisk(members.get(random.nextInt(faultyVoters.size())));
             }
+            if (mutation == Mutation.NONE && random.nextInt(3) == 0) {
+                marks.remove(storeIds.getFirst());
+            }
             listConnectedMembers().stream()
                     .filter(other -> !other.isAdmitted || random.nextInt(8) == 0)
                     .forEach(other -> runSteps(admission, other));
@@ -234,10 +237,16 @@ final class QuorumSimulation {
                 leader.disk.term,
                 ++serial,
                 leader.committedIndex,
-                random.nextInt(3) == 0 ? new WitnessSet(drawSubset(storeIds, 0)) : log.getLast().witnesses,
+                random.nextInt(3) == 0 ? drawWitnesses() : log.getLast().witnesses,
                 canChangeVoters ? drawNextVoterSet(leader.getVoterSet()) : leader.getVoterSet()));
         leader.disk = new Disk(leader.disk.term, leader.voter, log);
         leader.startDecision();
+    }
+
+    /** The node with the old disk is never the only witness. */
+    private WitnessSet drawWitnesses() {
+        List<UUID> subset = drawSubset(storeIds, 0);
+        return subset.equals(storeIds.subList(0, 1)) ? drawWitnesses() : new WitnessSet(subset);
     }
 
     private VoterSet drawNextVoterSet(VoterSet current) {
