@@ -41,5 +41,9 @@ One run of the previous code, at a load of 104, gave 0.7 to 0.9 s, 0.7 to 1.0 s,
 
 ## Limit
 
-A node with an old disk forgets its mark. Tolerating that together with an old ledger disk needs quorums that share two
-nodes, so a cluster of 3 nodes could not lose a member and a node at once.
+A node with an old disk forgets its mark. The first quorums, `k = min(ceil(N/2), max(3, N/10))` and all but `k - 1`, shared one node. A review
+showed that one action then forks the history: on three machines that each run a member and a node, restore one machine from a snapshot while the
+other holder is cut off. The quorums now share two nodes. Writing to `k + 1` would stop a majority that has exactly half of the nodes, and a
+cluster of three with one machine down, so the read quorum grew instead (and `k` from 2 to 3 at 4 nodes). The price: with 3 nodes, a member that
+restarts while another machine is down waits for that machine, unless its node is already `FAILED`. No rule can tell that case from the restore.
+`QuorumSimulation` now erases one node's mark at random.
