@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Counts the cluster's partitions, blobs and bytes by their number of live copies. */
@@ -23,6 +24,8 @@ final class CopyCounter {
         int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
         long[] blobCounts = new long[ReplicaSet.SIZE + 1];
         long[] byteCounts = new long[ReplicaSet.SIZE + 1];
+        Map<Integer, Long> unavailableCounts = observation.collectUnavailableDigests().stream()
+                .collect(Collectors.groupingBy(map::getPartition, Collectors.counting()));
         HealthyPartitions healthy = new HealthyPartitions(state, servingNodes.values());
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             if (healthy.containsPartition(partition)) {
@@ -31,7 +34,8 @@ final class CopyCounter {
                 byteCounts[ReplicaSet.SIZE] += healthy.getByteCount(partition);
                 continue;
             }
-            PartitionCopies copies = new PartitionCopies(map, observation, servingNodes, partition);
+            PartitionCopies copies = new PartitionCopies(
+                    map, observation, servingNodes, partition, unavailableCounts.getOrDefault(partition, 0L));
             partitionCounts[copies.getMinCopies()]++;
 
             long countedBlobs = 0;

@@ -29,9 +29,15 @@ final class PartitionCopies {
     private final long blobCount;
     private final long byteCount;
     private final int minCopies;
+    private final long unavailableCount;
 
     PartitionCopies(
-            ClusterMap map, ClusterObservation observation, Map<Integer, ServingNode> servingNodes, int partition) {
+            ClusterMap map,
+            ClusterObservation observation,
+            Map<Integer, ServingNode> servingNodes,
+            int partition,
+            long unavailableCount) {
+        this.unavailableCount = unavailableCount;
         this.partition = partition;
         assignment = map.getAssignment(partition);
         addHolders(assignment.listNamedNodeIds(), servingNodes);
@@ -47,7 +53,8 @@ final class PartitionCopies {
         byteCount = isServedWhole ? namedByteCount : observation.partitionBytes()[partition];
 
         // Without a cover, a saved blob may be in no usage report and on no serving node.
-        minCopies = isCovered ? countCommonCopies(namedBlobCount) : 0;
+        // A node that has left the current set pulls no more, so it can lack an unavailable blob and report no lag.
+        minCopies = isCovered && unavailableCount == 0 ? countCommonCopies(namedBlobCount) : 0;
     }
 
     /** Returns the number of live copies that every blob has, at most 3. */
@@ -68,7 +75,7 @@ final class PartitionCopies {
                 .sorted(Comparator.reverseOrder())
                 .limit(copies)
                 .reduce(0L, Long::sum);
-        return Math.max(0, copyCount - (copies - 1) * blobCount);
+        return Math.max(0, Math.min(blobCount - unavailableCount, copyCount - (copies - 1) * blobCount));
     }
 
     /** Returns the size of {@code count} blobs of the partition's mean size. */

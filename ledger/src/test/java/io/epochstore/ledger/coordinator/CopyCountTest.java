@@ -2,6 +2,7 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
 import io.epochstore.ledger.view.ClusterView;
@@ -67,6 +68,18 @@ class CopyCountTest {
         assertThat(listBlobCounts()).containsExactly(0L, 0L, 3L, 1277L);
         assertThat(fixture.describeCluster().redundancy().get(2).partitionCount())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void partitionWithAnUnavailableBlobHasNoLiveCopy() {
+        node.damagedPartitions = List.of(0);
+        node.unavailableDigests = List.of(new Digest(0, 0, 0, 1));
+
+        fixture.runSeconds(1);
+
+        assertThat(fixture.describeCluster().redundancy().getFirst().partitionCount())
+                .isEqualTo(1);
+        assertThat(listBlobCounts()).containsExactly(1L, 0L, 0L, 1279L);
     }
 
     @Test
