@@ -42,14 +42,18 @@ public final class Client {
     private int pendingCount;
 
     public Client(Cluster cluster, Checkers checkers, String name) {
+        this(cluster, checkers, name, cluster.listNodeEndpoints());
+    }
+
+    Client(Cluster cluster, Checkers checkers, String name, List<Endpoint> seeds) {
         this.cluster = cluster;
         environment = cluster.environment;
         savedBlobs = checkers.savedBlobs();
         knownHolders = checkers.knownHolders();
         endpoint = Cluster.createEndpoint(name);
         loop = environment.scheduler.createLoop();
-        ClientConfig config = new ClientConfig(cluster.listNodeEndpoints())
-                .withWriteForwarding(loop.getRandom().nextInt(4) == 0);
+        ClientConfig config =
+                new ClientConfig(seeds).withWriteForwarding(loop.getRandom().nextInt(4) == 0);
         client = new ProtocolClient(loop, environment.network.attach(endpoint, loop), config, _ -> false);
     }
 

@@ -49,8 +49,9 @@ public final class Workload implements ClusterListener {
         this.areReadsGuaranteed = areReadsGuaranteed;
         retargetProbability = environment.pickElement(List.of(0.0, 0.0, 0.3));
         remainingLargeBlobs = environment.drawChance(0.01) ? 2 : 0;
-        for (int index = 1; index <= CLIENT_COUNT; index++) {
-            clients.add(new Client(cluster, checkers, "client" + index));
+        clients.add(new Client(cluster, checkers, "client1"));
+        for (int index = 2; index <= CLIENT_COUNT; index++) {
+            clients.add(createClientWithMap("client" + index, cluster.getMap()));
         }
         cluster.addListener(this);
     }
@@ -164,9 +165,15 @@ public final class Workload implements ClusterListener {
         if (!oldMap.hasPlacement() || environment.drawChance(0.8)) {
             return environment.pickElement(clients);
         }
-        Client client = new Client(cluster, checkers, "stale" + staleClients.size());
-        client.adoptMap(oldMap);
+        Client client = createClientWithMap("stale" + staleClients.size(), oldMap);
         staleClients.add(client);
+        return client;
+    }
+
+    /** The client has one seed. A stalled read asks the seeds, so a list of all nodes would hide wrong routing. */
+    private Client createClientWithMap(String name, ClusterMap map) {
+        Client client = new Client(cluster, checkers, name, environment.pickElements(cluster.listNodeEndpoints(), 1));
+        client.adoptMap(map);
         return client;
     }
 
