@@ -15,6 +15,9 @@
     <module>store</module>
     <module>client</module>
     <module>http</module>
+    <module>common</module>
+    <module>credentials</module>
+    <module>admin</module>
     <module>ledger</module>
     <module>node</module>
     <module>launcher</module>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>epochstore-launcher</artifactId>
-  <description>Local clusters of real processes, and the client of the admin API.</description>
+  <description>Local clusters of real processes.</description>
 
   <dependencies>
     <dependency>
@@ -26,13 +26,23 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-common</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-credentials</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 

@@ -45,7 +45,13 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
-      <artifactId>epochstore-launcher</artifactId>
+      <artifactId>epochstore-admin</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-credentials</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

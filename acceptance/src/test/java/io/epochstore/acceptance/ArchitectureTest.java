@@ -43,16 +43,19 @@ class ArchitectureTest {
 
     @ParameterizedTest(name = "{0} uses only: {1}")
     @CsvSource(textBlock = """
-            core,     core
-            net,      core
-            store,    core
-            client,   core net
-            http,     core net
-            ledger,   core net http
-            node,     core net http store client
-            launcher, core net client
-            bench,    core net client launcher
-            example,  core client
+            core,        core
+            net,         core
+            store,       core
+            client,      core net
+            http,        core net
+            common,      core
+            credentials, core net common
+            admin,       core common
+            ledger,      core net http
+            node,        core net http store client
+            launcher,    core net client common credentials admin
+            bench,       core net client common admin launcher
+            example,     core client
             """)
     void modulesDependOnlyOnLowerModules(String module, String allowedModules) {
         String[] allowedPackages = Pattern.compile(" ")
@@ -66,6 +69,16 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("io.epochstore..")
                         .and(DescribedPredicate.not(resideInAnyPackage(allowedPackages))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void serverCommandsDoNotUseTheLauncher() {
+        noClasses()
+                .that()
+                .resideInAPackage(formatPackage("cli.server"))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(formatPackage("launcher")))
                 .check(CLASSES);
     }
 

@@ -25,7 +25,7 @@ import io.epochstore.bench.workload.Phase;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
 import io.epochstore.launcher.ClusterOptions;
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.NetworkPartition;
 import java.io.IOException;

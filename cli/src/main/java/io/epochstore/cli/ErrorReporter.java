@@ -6,9 +6,9 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.OperationFailedException;
-import io.epochstore.launcher.LauncherException;
-import io.epochstore.launcher.WaitTimeoutException;
-import io.epochstore.launcher.admin.AdminException;
+import io.epochstore.common.ToolException;
+import io.epochstore.common.WaitTimeoutException;
+import io.epochstore.admin.client.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -84,7 +84,7 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
                         ExitCode.ERROR,
                         e.getCause() instanceof FileSystemException cause ? Formats.formatIoError(cause) : message);
             case IOException e -> new CommandException(ExitCode.ERROR, Formats.formatIoError(e));
-            case LauncherException _ -> new CommandException(ExitCode.ERROR, message);
+            case ToolException _ -> new CommandException(ExitCode.ERROR, message);
             default -> {
                 LoggerFactory.getLogger(ErrorReporter.class).error("unexpected exception", exception);
                 yield new CommandException(ExitCode.ERROR, exception.toString());

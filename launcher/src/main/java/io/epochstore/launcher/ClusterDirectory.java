@@ -1,6 +1,8 @@
 package io.epochstore.launcher;
 
-import io.epochstore.launcher.credentials.CredentialsDirectory;
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.ToolException;
+import io.epochstore.credentials.CredentialsDirectory;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -31,7 +33,7 @@ final class ClusterDirectory {
         try {
             this.path = Files.createDirectories(directory).toRealPath();
         } catch (IOException e) {
-            throw new LauncherException("cannot create the directory " + directory, e);
+            throw new ToolException("cannot create the directory " + directory, e);
         }
     }
 
@@ -50,7 +52,7 @@ final class ClusterDirectory {
                 return false;
             }
             if (Files.exists(path.resolve("ledger-1")) || Files.exists(path.resolve("node-1"))) {
-                throw new LauncherException(
+                throw new ToolException(
                         "%s has data directories but no %s; restore that file or use another directory"
                                 .formatted(path, ClusterManifest.FILE_NAME));
             }
@@ -174,7 +176,7 @@ final class ClusterDirectory {
             // Nothing has been stored yet, and a second attempt must find no data directory.
             manifest.ledger().forEach(member -> PrivateFiles.deleteTree(Path.of(member.dataDir())));
             PrivateFiles.deleteTree(path.resolve("credentials"));
-            throw new LauncherException("cannot format the ledger; the logs are in %s:%n%s"
+            throw new ToolException("cannot format the ledger; the logs are in %s:%n%s"
                     .formatted(
                             path.resolve("logs"),
                             control.readLogTail(manifest.ledger().getFirst())));
@@ -239,7 +241,7 @@ final class ClusterDirectory {
                 var _ = channel.lock()) {
             return action.get();
         } catch (IOException e) {
-            throw new LauncherException("cannot lock " + lockFile, e);
+            throw new ToolException("cannot lock " + lockFile, e);
         }
     }
 }

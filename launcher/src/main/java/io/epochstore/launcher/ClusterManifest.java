@@ -1,5 +1,8 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.Json;
+import io.epochstore.common.ToolException;
 import io.epochstore.core.runtime.Endpoint;
 import java.io.IOException;
 import java.net.URI;
@@ -31,20 +34,20 @@ public record ClusterManifest(
     public static final String FILE_NAME = "cluster.json";
     static final int FORMAT_VERSION = 1;
 
-    /** Reads the manifest in {@code directory}, or throws {@link LauncherException}. */
+    /** Reads the manifest in {@code directory}, or throws {@link ToolException}. */
     public static ClusterManifest readFrom(Path directory) {
         Path file = directory.resolve(FILE_NAME);
         ClusterManifest manifest;
         try {
             manifest = Json.MAPPER.readValue(Files.readAllBytes(file), ClusterManifest.class);
         } catch (NoSuchFileException e) {
-            throw new LauncherException(
+            throw new ToolException(
                     "no cluster in %s; create one with `epochstore cluster start`".formatted(directory));
         } catch (IOException | JacksonException e) {
-            throw new LauncherException("cannot read " + file, e);
+            throw new ToolException("cannot read " + file, e);
         }
         if (manifest.formatVersion != FORMAT_VERSION) {
-            throw new LauncherException(
+            throw new ToolException(
                     "%s has format_version %d, expected %d".formatted(file, manifest.formatVersion, FORMAT_VERSION));
         }
         return manifest;
@@ -61,12 +64,12 @@ public record ClusterManifest(
         return Stream.<ProcessEntry>concat(ledger.stream(), nodes.stream()).toList();
     }
 
-    /** Returns the process with this name, or throws {@link LauncherException}. */
+    /** Returns the process with this name, or throws {@link ToolException}. */
     public ProcessEntry getProcess(String name) {
         return listProcesses().stream()
                 .filter(process -> process.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new LauncherException("unknown process '%s', expected one of %s"
+                .orElseThrow(() -> new ToolException("unknown process '%s', expected one of %s"
                         .formatted(
                                 name,
                                 listProcesses().stream().map(ProcessEntry::name).toList())));

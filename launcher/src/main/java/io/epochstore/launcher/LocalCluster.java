@@ -1,11 +1,13 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.ToolException;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.ClusterStatus;
-import io.epochstore.launcher.credentials.CredentialsDirectory;
-import io.epochstore.launcher.credentials.TrustedCertificates;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.ClusterStatus;
+import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.common.TrustedCertificates;
 import io.epochstore.net.security.Role;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster of real processes on loopback, described by {@code cluster.json} in its directory. The processes run this
  * JVM's class path, which must hold the {@code cli} module, and outlive this object unless {@link #stopAll} or {@link
- * #killAll} is called. Thread-safe. Failures are reported as {@link LauncherException} or {@link WaitTimeoutException}.
+ * #killAll} is called. Thread-safe. Failures are reported as {@link ToolException} or {@code WaitTimeoutException}.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -99,7 +101,7 @@ public final class LocalCluster implements AutoCloseable {
     public AdminClient createMemberClient(String name) {
         ClusterManifest manifest = getManifest();
         if (!(manifest.getProcess(name) instanceof ProcessEntry.Ledger member)) {
-            throw new LauncherException(name + " is not a ledger member");
+            throw new ToolException(name + " is not a ledger member");
         }
         return new AdminClient(() -> List.of(member.adminUrl()), manifest::adminToken, findSslContext(), Duration.ZERO);
     }

@@ -1,5 +1,7 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.Polling;
+import io.epochstore.common.ToolException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -61,10 +63,10 @@ public final class NetworkPartition implements AutoCloseable {
                 .filter(entry -> !group.contains(entry))
                 .toList();
         if (manifest.processOptions().firstGroupId() == null) {
-            throw new LauncherException("the cluster was not created as partitionable");
+            throw new ToolException("the cluster was not created as partitionable");
         }
         if (group.isEmpty() || rest.isEmpty()) {
-            throw new LauncherException("a partition needs a process on each side, but the group is " + names);
+            throw new ToolException("a partition needs a process on each side, but the group is " + names);
         }
         Set<String> groupClients =
                 clients.stream().map(InetAddress::getHostAddress).collect(Collectors.toSet());
@@ -81,7 +83,7 @@ public final class NetworkPartition implements AutoCloseable {
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start();
         } catch (IOException e) {
-            throw new LauncherException("cannot run nft, from the package nftables", e);
+            throw new ToolException("cannot run nft, from the package nftables", e);
         }
         try {
             applyCommands(List.of("add table ip %s { flags owner; }".formatted(tableName)), "add table");
@@ -109,7 +111,7 @@ public final class NetworkPartition implements AutoCloseable {
             SystemCommands.runCommand(
                     List.of("sh", "-c", "nft list tables && ss -V && setpriv --keep-groups --regid 1 true"));
             return true;
-        } catch (LauncherException e) {
+        } catch (ToolException e) {
             return false;
         }
     }
@@ -177,7 +179,7 @@ public final class NetworkPartition implements AutoCloseable {
             nft.getOutputStream().write((String.join("; ", commands) + "\n").getBytes(StandardCharsets.UTF_8));
             nft.getOutputStream().flush();
         } catch (IOException e) {
-            throw new LauncherException("nft has exited before " + description, e);
+            throw new ToolException("nft has exited before " + description, e);
         }
     }
 

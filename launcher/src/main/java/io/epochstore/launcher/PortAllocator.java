@@ -1,5 +1,6 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.ToolException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
@@ -55,7 +56,7 @@ public final class PortAllocator implements AutoCloseable {
                 nextPort = reserveBlock() + 1;
             }
             if (nextPort > 0xffff) {
-                throw new LauncherException("no free port is left below 65536; choose a lower base port");
+                throw new ToolException("no free port is left below 65536; choose a lower base port");
             }
             if (!excludedPorts.contains(nextPort) && isFree(nextPort)) {
                 ports.add(nextPort);
@@ -86,7 +87,7 @@ public final class PortAllocator implements AutoCloseable {
                 lastFailure = e;
             }
         }
-        throw new LauncherException("no block of ports is free", Objects.requireNonNull(lastFailure));
+        throw new ToolException("no block of ports is free", Objects.requireNonNull(lastFailure));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.WaitTimeoutException;
+import io.epochstore.common.Polling;
+import io.epochstore.common.ToolException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +40,7 @@ final class ProcessControl {
     Process startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
         for (int port : entry.listPorts()) {
             if (!PortAllocator.isFree(port)) {
-                throw new LauncherException(
+                throw new ToolException(
                         "cannot start %s: another process uses port %d".formatted(entry.name(), port));
             }
         }
@@ -68,7 +71,7 @@ final class ProcessControl {
             Files.createDirectories(directory.resolve("logs"));
             return builder.start();
         } catch (IOException e) {
-            throw new LauncherException("cannot start " + entry.name(), e);
+            throw new ToolException("cannot start " + entry.name(), e);
         }
     }
 
@@ -110,10 +113,10 @@ final class ProcessControl {
         });
     }
 
-    /** Sends a signal such as {@code STOP}, or throws {@link LauncherException} if the process is not running. */
+    /** Sends a signal such as {@code STOP}, or throws {@link ToolException} if the process is not running. */
     void sendSignal(ProcessEntry entry, String signal) {
         long pid = findProcess(entry)
-                .orElseThrow(() -> new LauncherException(entry.name() + " is not running"))
+                .orElseThrow(() -> new ToolException(entry.name() + " is not running"))
                 .pid();
         SystemCommands.runCommand(List.of("sh", "-c", "kill -s %s %d".formatted(signal, pid)));
     }
@@ -142,10 +145,10 @@ final class ProcessControl {
         }
     }
 
-    /** Throws {@link LauncherException}, with the end of the log, if the process has exited. */
+    /** Throws {@link ToolException}, with the end of the log, if the process has exited. */
     void checkRunning(ProcessEntry entry) {
         if (findProcess(entry).isEmpty()) {
-            throw new LauncherException("%s has exited; the end of %s is:%n%s"
+            throw new ToolException("%s has exited; the end of %s is:%n%s"
                     .formatted(entry.name(), getLogFile(entry), readLogTail(entry)));
         }
     }

@@ -9,7 +9,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
-import io.epochstore.launcher.admin.NodeStatus;
+import io.epochstore.admin.client.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

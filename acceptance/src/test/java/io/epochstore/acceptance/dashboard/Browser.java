@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.launcher.Polling;
-import io.epochstore.launcher.WaitTimeoutException;
+import io.epochstore.common.Polling;
+import io.epochstore.common.WaitTimeoutException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

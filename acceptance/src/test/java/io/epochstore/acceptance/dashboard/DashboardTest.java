@@ -6,7 +6,7 @@ import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.launcher.admin.HistoryEntry;
+import io.epochstore.admin.client.HistoryEntry;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.util.Map;

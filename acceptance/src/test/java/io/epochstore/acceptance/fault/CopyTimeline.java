@@ -8,7 +8,7 @@ import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.SavedBlob;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

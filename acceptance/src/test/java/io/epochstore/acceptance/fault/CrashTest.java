@@ -7,8 +7,8 @@ import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.ProcessEntry;
-import io.epochstore.launcher.admin.HistoryEntry;
-import io.epochstore.launcher.admin.Operation;
+import io.epochstore.admin.client.HistoryEntry;
+import io.epochstore.admin.client.OperationStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,7 +44,7 @@ class CrashTest extends SharedClusterTestBase {
     void everyBlobIsReadableThroughACrashDuringADrain() {
         cluster.load().saveBlobs(256, 16 << 10);
         cluster.admin().updateSettings(Map.of("repair_node_rate", "16KiB"));
-        Operation drain = cluster.submitOperation(OperationType.DRAIN, "node-1");
+        OperationStatus drain = cluster.submitOperation(OperationType.DRAIN, "node-1");
         cluster.admin()
                 .waitUntil(
                         "a backfill", TIMEOUT, () -> cluster.admin().getStatus().unsettledPartitions() > 0);

@@ -16,7 +16,7 @@ import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

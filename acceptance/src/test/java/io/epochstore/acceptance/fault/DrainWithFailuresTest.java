@@ -12,7 +12,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.admin.Operation;
+import io.epochstore.admin.client.OperationStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ class DrainWithFailuresTest {
         cluster.load().setAbsentLookupsEnabled(false);
         cluster.admin().updateSettings(Map.of("repair_node_rate", REPAIR_NODE_RATE));
 
-        Operation drain = cluster.submitOperation(OperationType.DRAIN, drainedNames);
+        OperationStatus drain = cluster.submitOperation(OperationType.DRAIN, drainedNames);
         cluster.admin()
                 .waitUntil(
                         "the drain to start",
@@ -83,7 +83,7 @@ class DrainWithFailuresTest {
                 "the drain to end",
                 _ -> cluster.admin().getOperation(drain.id()).isFinished());
         cluster.waitUntilDone(drain);
-        Operation retirement = cluster.submitOperation(OperationType.RETIRE, killedNames);
+        OperationStatus retirement = cluster.submitOperation(OperationType.RETIRE, killedNames);
         timeline.auditUntil(
                 "the retirement to end",
                 _ -> cluster.admin().getOperation(retirement.id()).isFinished());

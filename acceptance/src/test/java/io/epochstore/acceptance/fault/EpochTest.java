@@ -14,10 +14,10 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
-import io.epochstore.launcher.Polling;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.HistoryEntry;
-import io.epochstore.launcher.admin.Operation;
+import io.epochstore.common.Polling;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.HistoryEntry;
+import io.epochstore.admin.client.OperationStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -126,7 +126,7 @@ class EpochTest extends SharedClusterTestBase {
     void membersAgreeOnOneHistoryThroughLeaderAndNodeCrashes() {
         long firstEpoch = cluster.observer().getCurrentMap().epoch();
         for (String nodeName : List.of("node-4", "node-5")) {
-            Operation drain = cluster.submitOperation(OperationType.DRAIN, nodeName);
+            OperationStatus drain = cluster.submitOperation(OperationType.DRAIN, nodeName);
             List<String> crashedNames = List.of(cluster.processes().waitForLeader(), "node-6");
             crashedNames.forEach(cluster.processes()::killProcess);
             cluster.processes().startAll();

@@ -15,7 +15,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.launcher.ClusterOptions;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;

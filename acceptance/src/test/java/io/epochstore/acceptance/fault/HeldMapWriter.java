@@ -13,7 +13,7 @@ import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

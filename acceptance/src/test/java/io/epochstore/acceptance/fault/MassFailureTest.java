@@ -19,7 +19,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.ClusterOptions;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

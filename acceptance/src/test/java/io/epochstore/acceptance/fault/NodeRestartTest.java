@@ -8,7 +8,7 @@ import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

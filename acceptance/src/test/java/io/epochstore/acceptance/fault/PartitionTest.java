@@ -17,13 +17,13 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.launcher.NetworkPartition;
 import io.epochstore.launcher.NetworkPartition.Direction;
-import io.epochstore.launcher.Polling;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.AdminException;
-import io.epochstore.launcher.admin.HistoryEntry;
-import io.epochstore.launcher.admin.NodeStatus;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.common.Polling;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.HistoryEntry;
+import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.net.InetAddress;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
@@ -158,13 +158,13 @@ class PartitionTest extends SharedClusterTestBase {
 
     private void assertRefusesMembershipChanges(String memberName) {
         try (AdminClient member = cluster.processes().createMemberClient(memberName)) {
-            List<CompletableFuture<Operation>> requests = Stream.of(
+            List<CompletableFuture<OperationStatus>> requests = Stream.of(
                             OperationType.DRAIN, OperationType.MAINTENANCE, OperationType.RETIRE)
                     .map(type -> CompletableFuture.supplyAsync(
                             () -> member.submitOperation(OperationRequest.of(type, List.of("node-4"))),
                             Thread::startVirtualThread))
                     .toList();
-            for (CompletableFuture<Operation> request : requests) {
+            for (CompletableFuture<OperationStatus> request : requests) {
                 assertThatThrownBy(request::join)
                         .cause()
                         .isInstanceOfSatisfying(

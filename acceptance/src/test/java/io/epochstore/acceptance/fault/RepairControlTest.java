@@ -15,10 +15,10 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.Polling;
-import io.epochstore.launcher.admin.AdminException;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.common.Polling;
+import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +50,7 @@ class RepairControlTest extends SharedClusterTestBase {
     @Test
     void budgetsChangeWhileADrainRuns() {
         setBudget("repair_node_rate", "0");
-        Operation drain = cluster.submitOperation(OperationType.DRAIN, "node-1");
+        OperationStatus drain = cluster.submitOperation(OperationType.DRAIN, "node-1");
         cluster.waitForBlocker(drain, "REPAIR_PAUSED");
         long pausedBytes = getMovedBytes();
         cluster.load().waitForWrites(100);
@@ -106,10 +106,10 @@ class RepairControlTest extends SharedClusterTestBase {
     void cancelledAddCanBeSubmittedAgain() {
         String name = cluster.processes().spawnNodes(1).getFirst();
         setBudget("repair_node_rate", "0");
-        Operation addition = cluster.submitOperation(OperationType.ADD, name);
+        OperationStatus addition = cluster.submitOperation(OperationType.ADD, name);
         cluster.waitForBlocker(addition, "REPAIR_PAUSED");
 
-        assertThat(cluster.admin().cancelOperation(addition.id()).state()).isEqualTo(Operation.State.CANCELLED);
+        assertThat(cluster.admin().cancelOperation(addition.id()).state()).isEqualTo(OperationStatus.State.CANCELLED);
 
         setBudget("repair_node_rate", UNLIMITED_RATE);
         cluster.verifyRecovery();
@@ -172,10 +172,10 @@ class RepairControlTest extends SharedClusterTestBase {
     private void cancelOperation(OperationType type, String nodeRate, Runnable waitForProgress) {
         int partitionCount = countNamedPartitions("node-2");
         setBudget("repair_node_rate", nodeRate);
-        Operation operation = cluster.submitOperation(type, "node-2");
+        OperationStatus operation = cluster.submitOperation(type, "node-2");
         waitForProgress.run();
 
-        assertThat(cluster.admin().cancelOperation(operation.id()).state()).isEqualTo(Operation.State.CANCELLED);
+        assertThat(cluster.admin().cancelOperation(operation.id()).state()).isEqualTo(OperationStatus.State.CANCELLED);
 
         assertThat(cluster.getNode("node-2").state()).isEqualTo(NodeState.ACTIVE);
         setBudget("repair_node_rate", UNLIMITED_RATE);

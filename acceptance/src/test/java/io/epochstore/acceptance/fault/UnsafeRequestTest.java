@@ -9,10 +9,10 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.AdminException;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +75,7 @@ class UnsafeRequestTest extends SharedClusterTestBase {
             assertThat(cluster.admin()
                             .getOperation(refusal.body().path("id").asString())
                             .state())
-                    .isEqualTo(Operation.State.REFUSED);
+                    .isEqualTo(OperationStatus.State.REFUSED);
             for (ClusterMap map : cluster.observer().listMaps(refusal.epoch())) {
                 assertThat(map.nodes())
                         .filteredOn(node -> refusal.request().nodes().contains(node.name()))
@@ -137,7 +137,7 @@ class UnsafeRequestTest extends SharedClusterTestBase {
     private Refusal submitConcurrently(OperationType type, List<String> firstNodes, List<String> secondNodes)
             throws Exception {
         var barrier = new CyclicBarrier(2);
-        List<Callable<Optional<Operation>>> submissions = new ArrayList<>();
+        List<Callable<Optional<OperationStatus>>> submissions = new ArrayList<>();
         for (List<String> nodes : List.of(firstNodes, secondNodes)) {
             AdminClient member =
                     fixture.addResource(cluster.processes().createMemberClient("ledger-" + (submissions.size() + 1)));
@@ -148,9 +148,9 @@ class UnsafeRequestTest extends SharedClusterTestBase {
                 return submitRequest(member, request);
             });
         }
-        List<Operation> admitted = new ArrayList<>();
+        List<OperationStatus> admitted = new ArrayList<>();
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Optional<Operation>> result : executor.invokeAll(submissions)) {
+            for (Future<Optional<OperationStatus>> result : executor.invokeAll(submissions)) {
                 result.get().ifPresent(admitted::add);
             }
         }
@@ -169,7 +169,7 @@ class UnsafeRequestTest extends SharedClusterTestBase {
     }
 
     /** Returns the operation if it is admitted, and otherwise records the refusal. */
-    private Optional<Operation> submitRequest(AdminClient admin, OperationRequest request) {
+    private Optional<OperationStatus> submitRequest(AdminClient admin, OperationRequest request) {
         String idempotencyKey = UUID.randomUUID().toString();
         long epoch = cluster.observer().getLatestMap().epoch();
         try {

@@ -7,7 +7,7 @@ import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.SavedBlob;
 import io.epochstore.bench.blob.BlobContent;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

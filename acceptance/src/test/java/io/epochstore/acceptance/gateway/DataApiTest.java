@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;

@@ -12,7 +12,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest;

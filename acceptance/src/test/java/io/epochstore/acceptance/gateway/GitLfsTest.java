@@ -10,9 +10,9 @@ import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -72,7 +72,7 @@ class GitLfsTest {
         // The low rate keeps the drain running until it is lifted.
         AdminClient admin = FIXTURE.getAdminClient();
         admin.updateSettings(Map.of("repair_node_rate", "1KiB"));
-        Operation drain = admin.submitOperation(OperationRequest.of(OperationType.DRAIN, List.of("node-4")));
+        OperationStatus drain = admin.submitOperation(OperationRequest.of(OperationType.DRAIN, List.of("node-4")));
         runGit(source, Role.WRITE, "push", "origin", "main").assertSuccess();
         assertCloneMatches(source, root.resolve("clone-during-drain"));
         assertThat(admin.getOperation(drain.id()).isFinished()).isFalse();
@@ -80,7 +80,7 @@ class GitLfsTest {
         admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
         assertThat(admin.waitForOperation(drain.id(), ClusterFixture.TIMEOUT, _ -> {})
                         .state())
-                .isEqualTo(Operation.State.DONE);
+                .isEqualTo(OperationStatus.State.DONE);
         FIXTURE.getCluster().killProcess("node-4");
         assertCloneMatches(source, root.resolve("clone-after-drain"));
     }

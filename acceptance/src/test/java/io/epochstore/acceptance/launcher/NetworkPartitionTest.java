@@ -11,7 +11,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.NetworkPartition;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;

@@ -13,9 +13,9 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,10 +124,10 @@ class OldBackupRecoveryTest {
 
     private void runOperation(OperationType type, List<String> nodes) {
         AdminClient admin = fixture.getAdminClient();
-        Operation operation = admin.submitOperation(OperationRequest.of(type, nodes));
+        OperationStatus operation = admin.submitOperation(OperationRequest.of(type, nodes));
         assertThat(admin.waitForOperation(operation.id(), TIMEOUT, progress -> {})
                         .state())
-                .isEqualTo(Operation.State.DONE);
+                .isEqualTo(OperationStatus.State.DONE);
     }
 
     private void saveBlobs() {

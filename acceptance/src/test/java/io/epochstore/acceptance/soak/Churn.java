@@ -7,7 +7,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import io.epochstore.launcher.ProcessEntry;
 import java.time.Duration;
 import java.util.ArrayList;

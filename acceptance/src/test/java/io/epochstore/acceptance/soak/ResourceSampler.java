@@ -4,7 +4,7 @@ import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.launcher.admin.NodeStatus;
+import io.epochstore.admin.client.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

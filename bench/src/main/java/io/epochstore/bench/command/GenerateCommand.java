@@ -9,7 +9,7 @@ import io.epochstore.bench.run.Environment;
 import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.WorkloadRun;
 import io.epochstore.bench.workload.Workload;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -21,7 +21,7 @@ import io.epochstore.bench.workload.Workload;
 import io.epochstore.core.Limits;
 import io.epochstore.core.settings.Unit;
 import io.epochstore.launcher.ClusterOptions;
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.epochstore.bench.command;
 import io.epochstore.bench.report.LatencyPlot;
 import io.epochstore.bench.report.Report;
 import io.epochstore.bench.report.TextReport;
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

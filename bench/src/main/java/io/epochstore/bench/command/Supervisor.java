@@ -2,9 +2,9 @@ package io.epochstore.bench.command;
 
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
-import io.epochstore.launcher.LauncherException;
-import io.epochstore.launcher.WaitTimeoutException;
-import io.epochstore.launcher.admin.AdminException;
+import io.epochstore.common.ToolException;
+import io.epochstore.common.WaitTimeoutException;
+import io.epochstore.admin.client.AdminException;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -87,7 +87,7 @@ public final class Supervisor {
 
     private void printFailure(Throwable failure) {
         switch (failure) {
-            case BenchException _, LauncherException _, WaitTimeoutException _, AdminException _ ->
+            case BenchException _, ToolException _, WaitTimeoutException _, AdminException _ ->
                 commandLine.getErr().println("error: " + failure.getMessage());
             case IOException _ -> commandLine.getErr().println("error: " + failure);
             default -> failure.printStackTrace(commandLine.getErr());

@@ -4,7 +4,7 @@ import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.MapTimeline;
 import io.epochstore.bench.workload.Event;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

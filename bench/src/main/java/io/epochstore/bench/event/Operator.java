@@ -3,11 +3,11 @@ package io.epochstore.bench.event;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.workload.Action;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.Polling;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.AdminException;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.common.Polling;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -35,8 +35,8 @@ public final class Operator {
         boolean isOutcomeUnknown = false;
         while (true) {
             try {
-                Operation operation = admin.submitOperation(createRequest(action, names), idempotencyKey);
-                if (operation.state() != Operation.State.REFUSED) {
+                OperationStatus operation = admin.submitOperation(createRequest(action, names), idempotencyKey);
+                if (operation.state() != OperationStatus.State.REFUSED) {
                     return operation.id();
                 }
                 isOutcomeUnknown = false;
@@ -54,9 +54,9 @@ public final class Operator {
 
     /** Waits until the operation is done, or throws a {@link BenchException} if it ends otherwise. */
     public void waitUntilDone(String operationId, Consumer<JsonNode> progressListener) {
-        Operation operation = admin.waitForOperation(
+        OperationStatus operation = admin.waitForOperation(
                 operationId, UNLIMITED, progress -> progressListener.accept(progress.document()));
-        if (operation.state() != Operation.State.DONE) {
+        if (operation.state() != OperationStatus.State.DONE) {
             throw new BenchException("ended as %s", operation.document());
         }
     }
@@ -66,7 +66,7 @@ public final class Operator {
         try {
             return admin.submitOperation(createRequest(OperationType.DECLARE_LOSS, names))
                             .state()
-                    != Operation.State.REFUSED;
+                    != OperationStatus.State.REFUSED;
         } catch (AdminException e) {
             return false;
         }
@@ -75,7 +75,7 @@ public final class Operator {
     /** Sends the request once to one member, and returns the code of its refusal, or throws a {@link BenchException}. */
     String requireRefusal(Action action, List<String> names, String memberName) {
         try (AdminClient member = memberClients.apply(memberName)) {
-            Operation operation = member.submitOperation(createRequest(action, names));
+            OperationStatus operation = member.submitOperation(createRequest(action, names));
             throw new BenchException("expected a refusal, but %s answered %s", memberName, operation.document());
         } catch (AdminException e) {
             if (!e.isRefusal()) {

@@ -1,6 +1,6 @@
 package io.epochstore.bench.load;
 
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

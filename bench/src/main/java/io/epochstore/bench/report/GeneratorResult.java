@@ -3,7 +3,7 @@ package io.epochstore.bench.report;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.event.EventResult;
 import io.epochstore.bench.load.SecondStatistics;
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.epochstore.bench.run;
 
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Transport;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.ClientCredentials;

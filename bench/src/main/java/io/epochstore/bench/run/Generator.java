@@ -11,7 +11,7 @@ import io.epochstore.client.ClientConfig;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Transport;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.net.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;

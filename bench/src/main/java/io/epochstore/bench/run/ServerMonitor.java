@@ -1,7 +1,7 @@
 package io.epochstore.bench.run;
 
 import io.epochstore.bench.RunClock;
-import io.epochstore.launcher.LauncherException;
+import io.epochstore.common.ToolException;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
 import java.time.Duration;
@@ -83,7 +83,7 @@ public final class ServerMonitor implements AutoCloseable {
                     pinner.assignThreads(cluster);
                 }
             }
-        } catch (InterruptedException | CancellationException | LauncherException _) {
+        } catch (InterruptedException | CancellationException | ToolException _) {
             // The cluster is being deleted.
         }
     }

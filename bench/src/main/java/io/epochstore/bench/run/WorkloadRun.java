@@ -22,7 +22,7 @@ import io.epochstore.bench.workload.Workload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.launcher.admin.AdminException;
+import io.epochstore.admin.client.AdminException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,10 +9,10 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.NodeStatus;
-import io.epochstore.launcher.admin.Operation;
-import io.epochstore.launcher.admin.OperationRequest;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.OperationRequest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +141,7 @@ public final class NodeCommand {
                 output.printResult(preview, () -> formatPreview(preview));
                 return;
             }
-            Operation operation = client.submitOperation(request);
+            OperationStatus operation = client.submitOperation(request);
             if (!options.isDetached && !operation.isFinished()) {
                 Output.printProgress(
                         OperationText.formatTitle(operation.document()) + ": accepted; Ctrl-C ends only the wait");

@@ -2,8 +2,8 @@ package io.epochstore.cli.admin;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.NodeStatus;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.NodeStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -4,8 +4,8 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.admin.Operation;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.OperationStatus;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Option;
@@ -25,13 +25,13 @@ final class OperationWaiter {
     /** Returns the operation's final document once it is done, or throws if it ends in any other way. */
     JsonNode waitUntilDone(AdminClient client, String id) {
         AtomicReference<String> shownBlockers = new AtomicReference<>("");
-        Operation result;
+        OperationStatus result;
         try (ProgressBar bar = new ProgressBar()) {
             result = client.waitForOperation(id, timeout, operation -> {
                 JsonNode document = operation.document();
                 String blockers =
                         document.path("blockers").findValuesAsString("code").toString();
-                if (operation.state() == Operation.State.BLOCKED
+                if (operation.state() == OperationStatus.State.BLOCKED
                         && !blockers.equals(shownBlockers.getAndSet(blockers))) {
                     bar.clearLine();
                     Output.printProgress(OperationText.formatSummary(document));
@@ -40,9 +40,9 @@ final class OperationWaiter {
                         OperationText.computeFraction(document), () -> OperationText.formatRemainingWork(document));
             });
         }
-        if (result.state() != Operation.State.DONE) {
+        if (result.state() != OperationStatus.State.DONE) {
             throw new CommandException(
-                    result.state() == Operation.State.REFUSED ? ExitCode.UNSAFE : ExitCode.ERROR,
+                    result.state() == OperationStatus.State.REFUSED ? ExitCode.UNSAFE : ExitCode.ERROR,
                     OperationText.formatSummary(result.document()),
                     result.document());
         }

@@ -4,7 +4,7 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 

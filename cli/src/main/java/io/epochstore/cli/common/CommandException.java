@@ -1,6 +1,6 @@
 package io.epochstore.cli.common;
 
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Ends a command with a message for the user. */

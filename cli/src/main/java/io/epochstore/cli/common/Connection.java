@@ -2,9 +2,9 @@ package io.epochstore.cli.common;
 
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.launcher.ClusterManifest;
-import io.epochstore.launcher.PrivateFiles;
-import io.epochstore.launcher.admin.AdminClient;
-import io.epochstore.launcher.credentials.TrustedCertificates;
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.common.TrustedCertificates;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

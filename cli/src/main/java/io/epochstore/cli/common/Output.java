@@ -1,6 +1,6 @@
 package io.epochstore.cli.common;
 
-import io.epochstore.launcher.Json;
+import io.epochstore.common.Json;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;

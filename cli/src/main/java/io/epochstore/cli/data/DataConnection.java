@@ -8,7 +8,7 @@ import io.epochstore.client.ClientBuilder;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.epochstore.client.Evidence;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.launcher.Polling;
+import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

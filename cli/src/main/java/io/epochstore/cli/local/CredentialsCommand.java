@@ -5,7 +5,7 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.launcher.credentials.CredentialsDirectory;
+import io.epochstore.credentials.CredentialsDirectory;
 import io.epochstore.net.security.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.epochstore.cli.server;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Parsers;
-import io.epochstore.launcher.PrivateFiles;
+import io.epochstore.common.PrivateFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;

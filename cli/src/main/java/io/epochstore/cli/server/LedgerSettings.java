@@ -2,7 +2,7 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
-import io.epochstore.launcher.PrivateFiles;
+import io.epochstore.common.PrivateFiles;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.nio.file.Path;

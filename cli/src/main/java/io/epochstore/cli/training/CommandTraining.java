@@ -4,7 +4,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.Main;
 import io.epochstore.core.Digest;
 import io.epochstore.launcher.ClusterManifest;
-import io.epochstore.launcher.PrivateFiles;
+import io.epochstore.common.PrivateFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -13,7 +13,7 @@ import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.launcher.admin.AdminClient;
+import io.epochstore.admin.client.AdminClient;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 

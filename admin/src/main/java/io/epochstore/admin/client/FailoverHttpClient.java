@@ -1,0 +1,161 @@
+package io.epochstore.admin.client;
+
+import io.epochstore.common.Json;
+import io.epochstore.common.Polling;
+import io.epochstore.common.TrustedCertificates;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BinaryNode;
+
+/** Sends a JSON request to the first ledger member that can answer it. Thread-safe. */
+final class FailoverHttpClient implements AutoCloseable {
+    /** Named in the history. A header has to be ASCII. */
+    private static final String OPERATOR = System.getenv()
+            .getOrDefault("EPOCHSTORE_OPERATOR", System.getProperty("user.name"))
+            .replaceAll("[^ -~]", "?");
+
+    /** A member without a quorum takes 3 s at most to answer with its stale state. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final Supplier<List<URI>> memberUrls;
+    private final Supplier<String> token;
+    private final Duration retryTimeout;
+    private final HttpClient httpClient;
+    private volatile int preferredIndex;
+
+    FailoverHttpClient(
+            Supplier<List<URI>> memberUrls,
+            Supplier<String> token,
+            @Nullable SSLContext sslContext,
+            Duration retryTimeout) {
+        this.memberUrls = memberUrls;
+        this.token = token;
+        this.retryTimeout = retryTimeout;
+        this.httpClient = TrustedCertificates.createHttpClient(sslContext);
+    }
+
+    /**
+     * Tries every member at least once, and continues until {@code retryTimeout}. A stale answer is returned only if no
+     * member gives a fresh one.
+     */
+    JsonNode sendRequest(String method, String path, @Nullable Object body, String idempotencyKey) {
+        long startNanos = System.nanoTime();
+        AdminException failure = null;
+        while (true) {
+            List<URI> urls = memberUrls.get();
+            int firstIndex = preferredIndex;
+            JsonNode staleDocument = null;
+            for (int offset = 0; offset < urls.size(); offset++) {
+                int index = (firstIndex + offset) % urls.size();
+                try {
+                    JsonNode document = sendToMember(urls.get(index).resolve(path), method, body, idempotencyKey);
+                    if (!document.path("stale").asBoolean(false)) {
+                        preferredIndex = index;
+                        return document;
+                    }
+                    staleDocument = document;
+                } catch (AdminException e) {
+                    if (!e.isRetryable()) {
+                        throw e;
+                    }
+                    failure = failure == null || rankFailure(e) >= rankFailure(failure) ? e : failure;
+                }
+            }
+            if (staleDocument != null) {
+                return staleDocument;
+            }
+            if (System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
+                throw Objects.requireNonNull(failure, "the list of ledger URLs is empty");
+            }
+            Polling.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /** An attempt with an unknown outcome outranks any later refusal, which would promise that nothing took effect. */
+    private static int rankFailure(AdminException failure) {
+        return switch (failure.getCode()) {
+            case AdminException.OUTCOME_UNKNOWN -> 2;
+            case AdminException.UNREACHABLE -> 0;
+            default -> 1;
+        };
+    }
+
+    private JsonNode sendToMember(URI url, String method, @Nullable Object body, String idempotencyKey) {
+        boolean isChange = !method.equals("GET");
+        HttpRequest.Builder request = HttpRequest.newBuilder(url)
+                .timeout(isChange ? CHANGE_TIMEOUT : READ_TIMEOUT)
+                .header("Authorization", "Bearer " + token.get())
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+        if (isChange) {
+            request.header("Content-Type", "application/json")
+                    .header("Idempotency-Key", idempotencyKey)
+                    .header("Epochstore-Operator", OPERATOR);
+        }
+        HttpResponse<byte[]> response;
+        try {
+            response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        } catch (IOException e) {
+            boolean isUnsent = e instanceof ConnectException
+                    || e instanceof HttpConnectTimeoutException
+                    || e instanceof SSLHandshakeException;
+            String cause = e instanceof ConnectException ? "cannot connect" : e.toString();
+            throw isChange && !isUnsent
+                    ? new AdminException(
+                            0,
+                            AdminException.OUTCOME_UNKNOWN,
+                            "no response from %s (%s); the request may still take effect".formatted(url, cause))
+                    : new AdminException(
+                            0, AdminException.UNREACHABLE, "no ledger member answers (%s: %s)".formatted(url, cause));
+        } catch (InterruptedException e) {
+            throw Polling.convertInterrupt(e);
+        }
+        return parseResponse(response);
+    }
+
+    private static JsonNode parseResponse(HttpResponse<byte[]> response) {
+        if (response.statusCode() == 200
+                && response.headers().allValues("Content-Type").contains("application/octet-stream")) {
+            return BinaryNode.valueOf(response.body());
+        }
+        JsonNode document;
+        try {
+            document = Json.MAPPER.readTree(response.body());
+        } catch (JacksonException e) {
+            throw new AdminException(
+                    response.statusCode(),
+                    "INVALID_RESPONSE",
+                    "the response of %s (HTTP status %d) is not JSON; is that a ledger member's admin URL?"
+                            .formatted(response.uri(), response.statusCode()));
+        }
+        if (response.statusCode() >= 300) {
+            throw new AdminException(response.statusCode(), document);
+        }
+        return document;
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+}

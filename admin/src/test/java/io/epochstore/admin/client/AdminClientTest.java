@@ -1,0 +1,88 @@
+package io.epochstore.admin.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.epochstore.core.map.OperationType;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class AdminClientTest {
+    private static final OperationRequest DRAIN = OperationRequest.of(OperationType.DRAIN, List.of("node-1"));
+
+    private final List<HttpServer> members = new ArrayList<>();
+    private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stopMembers() {
+        members.forEach(member -> member.stop(0));
+    }
+
+    @Test
+    void failsOverWithTheSameIdempotencyKey() throws IOException {
+        try (var client = createClient(
+                startMember(504, "{'code': 'OUTCOME_UNKNOWN'}"), startMember(202, "{'id': 7, 'state': 'running'}"))) {
+            assertThat(client.submitOperation(DRAIN, "key").id()).isEqualTo("7");
+        }
+        assertThat(idempotencyKeys).containsExactly("key", "key");
+    }
+
+    @Test
+    void neverReportsAnUnknownOutcomeAsARefusal() throws IOException {
+        try (var client = createClient(
+                startMember(504, "{'code': 'OUTCOME_UNKNOWN'}"), startMember(503, "{'code': 'NO_QUORUM'}"))) {
+            assertThatThrownBy(() -> client.submitOperation(DRAIN))
+                    .isInstanceOfSatisfying(
+                            AdminException.class,
+                            e -> assertThat(e.getCode()).isEqualTo(AdminException.OUTCOME_UNKNOWN));
+        }
+    }
+
+    @Test
+    void doesNotRepeatAnUnsafeRequest() throws IOException {
+        try (var client = createClient(
+                startMember(409, "{'code': 'UNSAFE'}"), startMember(202, "{'id': 7, 'state': 'running'}"))) {
+            assertThatThrownBy(() -> client.submitOperation(DRAIN))
+                    .isInstanceOfSatisfying(
+                            AdminException.class, e -> assertThat(e.isRefusal()).isTrue());
+        }
+        assertThat(idempotencyKeys).hasSize(1);
+    }
+
+    @Test
+    void usesAStaleAnswerOnlyIfNoneIsFresh() throws IOException {
+        URI staleMember = startMember(200, "{'epoch': 4, 'stale': true}");
+        try (var client = createClient(staleMember, startMember(200, "{'epoch': 9, 'stale': false}"));
+                var minorityClient = createClient(staleMember, startMember(503, "{}"))) {
+            assertThat(client.getStatus().epoch()).isEqualTo(9);
+            assertThat(minorityClient.getStatus().epoch()).isEqualTo(4);
+        }
+    }
+
+    private URI startMember(int status, String json) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            idempotencyKeys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        server.start();
+        members.add(server);
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    private static AdminClient createClient(URI... urls) {
+        return new AdminClient(() -> List.of(urls), () -> "token", null, Duration.ZERO);
+    }
+}

@@ -1,0 +1,59 @@
+package io.epochstore.common;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Files that only their owner may read. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Writes {@code file} with mode 0600. A reader sees the old content or the new, also after a crash. */
+    public static void replaceFile(Path file, byte[] content) {
+        try {
+            Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+            Files.createDirectories(directory);
+            Path temporaryFile = Files.createTempFile(directory, ".", ".tmp"); // Created with mode 0600.
+            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ToolException("cannot write " + file, e);
+        }
+    }
+
+    public static void replaceFile(Path file, String text) {
+        replaceFile(file, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Reads a UTF-8 file, without its byte-order mark. */
+    public static String readText(Path file) {
+        try {
+            return Files.readString(file).replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new ToolException("%s is not UTF-8 text; save it as UTF-8".formatted(file));
+        } catch (IOException e) {
+            throw new ToolException("cannot read " + file, e);
+        }
+    }
+
+    /** Deletes {@code directory} with its content, if it exists. Symbolic links are not followed. */
+    public static void deleteTree(Path directory) {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new ToolException("cannot delete " + directory, e);
+        }
+    }
+}
