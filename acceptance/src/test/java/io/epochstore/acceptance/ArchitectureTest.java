@@ -2,6 +2,7 @@ package io.epochstore.acceptance;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -70,6 +71,11 @@ class ArchitectureTest {
                 .dependOnClassesThat(resideInAnyPackage("io.epochstore..")
                         .and(DescribedPredicate.not(resideInAnyPackage(allowedPackages))))
                 .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoDependencyCycles() {
+        slices().matching("io.epochstore.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -1,6 +1,6 @@
 package io.epochstore.cli;
 
-import io.epochstore.bench.BenchCommand;
+import io.epochstore.bench.command.BenchCommand;
 import io.epochstore.cli.admin.HistoryCommand;
 import io.epochstore.cli.admin.LocateCommand;
 import io.epochstore.cli.admin.NodeCommand;

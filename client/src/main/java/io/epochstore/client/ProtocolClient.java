@@ -1,16 +1,11 @@
 package io.epochstore.client;
 
-import io.epochstore.client.operation.ExistenceBatch;
-import io.epochstore.client.operation.ForwardedWrite;
-import io.epochstore.client.operation.OperationContext;
-import io.epochstore.client.operation.Transfers;
-import io.epochstore.client.operation.WriteOperation;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

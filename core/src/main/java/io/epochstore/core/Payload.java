@@ -1,6 +1,5 @@
 package io.epochstore.core;
 
-import io.epochstore.core.disk.FileRange;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

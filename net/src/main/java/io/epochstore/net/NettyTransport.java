@@ -6,7 +6,7 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package io.epochstore.net;
 
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.net.security.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

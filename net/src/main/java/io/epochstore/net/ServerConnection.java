@@ -21,7 +21,7 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.Role;
 import io.netty.buffer.ByteBuf;

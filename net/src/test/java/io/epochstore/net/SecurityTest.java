@@ -24,7 +24,7 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.TokenAuthorizer;

@@ -1,5 +1,8 @@
 package io.epochstore.node;
 
+import io.epochstore.node.membership.NodeConfig;
+import io.epochstore.node.membership.Suspicion;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -14,8 +17,8 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.RequestHandler;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.RequestHandler;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.membership.ControlHandler;

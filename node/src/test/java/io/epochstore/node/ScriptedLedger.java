@@ -3,7 +3,7 @@ package io.epochstore.node;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
-import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;

@@ -25,7 +25,7 @@ import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;

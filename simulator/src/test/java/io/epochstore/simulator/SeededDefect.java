@@ -13,13 +13,13 @@ enum SeededDefect {
     NO_FSYNC("store.ActiveSegment", "file.write(position, parts); file.sync();", "file.write(position, parts);"),
     NO_MAJORITY_CHECK("node.replica.WriteAcknowledger", "if (lease.useWriteLease())", "if (true)"),
     ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
-            "client.operation.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
+            "client.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
     NOT_FOUND_FROM_ONE_REPLICA(
-            "client.operation.ReplicaAnswers",
+            "client.ReplicaAnswers",
             "return isMapFresh && isCoveredByAbsent();",
             "return countAnswers(Answer.ABSENT) > 0;"),
     NOT_FOUND_FROM_STALE_MAP(
-            "client.operation.ReplicaAnswers",
+            "client.ReplicaAnswers",
             "return isMapFresh && isCoveredByAbsent();",
             "return isCoveredByAbsent();"),
     NOT_FOUND_WITH_TWO_LOST_MEMBERS("core.map.CoverRule", "lostCount <= 1", "lostCount <= 2"),
@@ -51,7 +51,7 @@ enum SeededDefect {
             "node.sync.ReleaseConfirmer",
             "verifier.verifyCopies(unverified, this::isCancelled, this::startRound);",
             "finish(true);"),
-    NOT_FOUND_WITHOUT_LEASE("client.operation.ReplicaAnswers", "!lacksLease &&", ""),
+    NOT_FOUND_WITHOUT_LEASE("client.ReplicaAnswers", "!lacksLease &&", ""),
     LOST_RECORDS_NOT_REGISTERED("node.membership.Registrar", "context.store().listLostPartitions()", "List.of()"),
     READ_IGNORES_FORMER_HOLDERS("client.routing.Route", "nodeIds.addAll(assignment.formerHolderIds());", ""),
     RETIRE_IGNORES_HELD_COPIES(

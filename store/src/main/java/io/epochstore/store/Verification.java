@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.disk.DescriptorLimitException;

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;

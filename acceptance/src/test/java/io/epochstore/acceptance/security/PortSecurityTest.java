@@ -14,7 +14,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.common.Json;
 import io.epochstore.launcher.LocalCluster;

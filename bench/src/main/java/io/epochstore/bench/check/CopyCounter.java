@@ -10,7 +10,7 @@ import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

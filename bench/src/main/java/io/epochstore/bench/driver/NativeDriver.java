@@ -13,7 +13,7 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -5,7 +5,7 @@ import io.epochstore.bench.blob.BlobLog;
 import io.epochstore.bench.check.CheckedClient;
 import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

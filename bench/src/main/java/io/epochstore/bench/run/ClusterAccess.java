@@ -1,7 +1,7 @@
 package io.epochstore.bench.run;
 
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;

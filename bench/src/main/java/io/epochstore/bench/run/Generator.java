@@ -10,7 +10,7 @@ import io.epochstore.bench.load.Share;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.net.NettyEventLoop;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,6 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
-import io.epochstore.cli.training.ClassInitializer;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.util.HashSet;

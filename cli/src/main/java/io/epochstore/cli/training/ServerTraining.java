@@ -1,5 +1,6 @@
 package io.epochstore.cli.training;
 
+import io.epochstore.cli.server.ClassInitializer;
 import io.epochstore.cli.Main;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;

@@ -1,6 +1,6 @@
 package io.epochstore.client.routing;
 
-import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;

@@ -14,7 +14,7 @@ import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;

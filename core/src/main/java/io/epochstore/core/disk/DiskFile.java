@@ -1,5 +1,6 @@
 package io.epochstore.core.disk;
 
+import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

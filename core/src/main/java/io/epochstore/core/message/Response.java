@@ -31,7 +31,7 @@ public sealed interface Response {
     record Done() implements Response {}
 
     /**
-     * Brings a map up to {@code epoch}. {@link io.epochstore.core.map.MapHistory} creates and applies it.
+     * Brings a map up to {@code epoch}. {@link MapHistory} creates and applies it.
      *
      * @param snapshot an encoded map, or empty
      * @param deltas consecutive encoded deltas, the last of which is for {@code epoch}

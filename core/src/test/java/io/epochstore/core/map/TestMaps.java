@@ -7,15 +7,15 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Builds maps of nodes 1 to 5, which registered in epoch 1. */
-final class TestMaps {
+public final class TestMaps {
     private TestMaps() {}
 
-    static NodeInfo createNode(int id, long incarnation, long storeIncarnation, NodeHealth health) {
+    public static NodeInfo createNode(int id, long incarnation, long storeIncarnation, NodeHealth health) {
         NodeProfile profile = new NodeProfile(new Endpoint("node-" + id, "host", id), "", "rack", "host", 1);
         return new NodeInfo(id, profile, new UUID(0, id), incarnation, storeIncarnation, NodeState.ACTIVE, health, 0);
     }
 
-    static ClusterMap createMap(NodeInfo... changedNodes) {
+    public static ClusterMap createMap(NodeInfo... changedNodes) {
         List<NodeInfo> nodes = IntStream.rangeClosed(1, 5)
                 .mapToObj(id -> createNode(id, 1, 1, NodeHealth.UP))
                 .toList();
@@ -24,7 +24,7 @@ final class TestMaps {
     }
 
     /** Returns an assignment to nodes 3, 4 and 5, which replaced nodes 1, 2 and 3 in epoch 10. */
-    static Assignment createAssignment(SyncedEpoch... syncedEpochs) {
+    public static Assignment createAssignment(SyncedEpoch... syncedEpochs) {
         ReplicaSet previous = new ReplicaSet(1, 2, 3, 5, 10, 0);
         return new Assignment(
                 new ReplicaSet(3, 4, 5, 10, 0, 0), List.of(previous), List.of(syncedEpochs), List.of(), 5);

@@ -8,7 +8,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;

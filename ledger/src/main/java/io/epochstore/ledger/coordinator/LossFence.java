@@ -7,7 +7,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Operation;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.epochstore.ledger.coordinator;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.MapDelta;
-import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;

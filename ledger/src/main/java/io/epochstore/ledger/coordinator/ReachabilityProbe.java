@@ -6,7 +6,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.Reachability;

@@ -19,7 +19,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.log.LedgerLog;

@@ -2,7 +2,7 @@ package io.epochstore.ledger.process;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -14,7 +14,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.RpcServer;

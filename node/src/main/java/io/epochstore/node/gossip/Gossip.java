@@ -7,7 +7,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.node.Suspicion;
+import io.epochstore.node.membership.Suspicion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,6 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Setting;
-import io.epochstore.node.NodeContext;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.StoreStatus;
 import io.epochstore.store.WriteResult;

@@ -8,7 +8,6 @@ import io.epochstore.core.message.Response.HeartbeatAck;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

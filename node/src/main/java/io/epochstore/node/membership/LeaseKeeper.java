@@ -2,7 +2,6 @@ package io.epochstore.node.membership;
 
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.settings.Setting;
-import io.epochstore.node.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

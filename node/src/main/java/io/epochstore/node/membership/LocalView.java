@@ -1,7 +1,7 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.MapHistory;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;

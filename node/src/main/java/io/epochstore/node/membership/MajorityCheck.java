@@ -7,7 +7,6 @@ import io.epochstore.core.message.Response.ProbeAck;
 import io.epochstore.core.runtime.BatchPacer;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
 import io.epochstore.node.membership.ProbedMembers.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;

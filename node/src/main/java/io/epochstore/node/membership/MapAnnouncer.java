@@ -4,7 +4,6 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.Request.AnnounceMap;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 

@@ -8,8 +8,6 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Registered;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeConfig;
-import io.epochstore.node.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -5,7 +5,6 @@ import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.node.NodeContext;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -10,7 +10,7 @@ import io.epochstore.net.NettyTransport;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;
 import io.epochstore.net.security.Credentials;
-import io.epochstore.node.NodeConfig;
+import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.gateway.Gateway;
 import io.epochstore.node.gateway.GatewayConfig;
 import io.epochstore.store.LocalStore;

@@ -2,8 +2,8 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.node.NodeContext;
-import io.epochstore.store.CopyState;
+import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.index.CopyState;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;

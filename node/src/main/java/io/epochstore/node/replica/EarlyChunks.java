@@ -4,7 +4,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -7,7 +7,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Holdings;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
 import java.util.ArrayList;

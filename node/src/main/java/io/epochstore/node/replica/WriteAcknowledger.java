@@ -6,7 +6,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Stored;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.store.WriteResult;

@@ -5,7 +5,7 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.message.Response.Blob;
 import io.epochstore.core.message.Response.Blobs;
 import io.epochstore.core.message.SyncRequest.FetchBlobs;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.store.WriteResult;
 import java.util.List;
 import java.util.function.Consumer;

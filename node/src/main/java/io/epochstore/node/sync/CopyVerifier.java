@@ -2,9 +2,9 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.BlobStore;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.StoreStatus;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

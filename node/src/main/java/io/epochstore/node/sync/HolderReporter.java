@@ -3,7 +3,7 @@ package io.epochstore.node.sync;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.LedgerRequest.HolderReport;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

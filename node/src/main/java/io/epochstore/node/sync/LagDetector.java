@@ -2,7 +2,7 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.PartitionSync.Source;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.epochstore.core.LogPosition;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.AnnounceLogs;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.PartitionSync.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

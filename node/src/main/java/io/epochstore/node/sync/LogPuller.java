@@ -10,7 +10,7 @@ import io.epochstore.core.message.SyncRequest.AnnounceLogs;
 import io.epochstore.core.message.SyncRequest.Cursor;
 import io.epochstore.core.message.SyncRequest.PullLogs;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.sync.PartitionSync.Source;
 import java.util.ArrayList;

@@ -15,7 +15,7 @@ import io.epochstore.core.message.Response.LogPages;
 import io.epochstore.core.message.SyncRequest.Cursor;
 import io.epochstore.core.message.SyncRequest.FetchBlobs;
 import io.epochstore.core.message.SyncRequest.PullLogs;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.store.ReadResult;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 
 /** What the map and gossip together say about a peer. It steers requests, and is never evidence about a copy. */
 final class PeerHealth {

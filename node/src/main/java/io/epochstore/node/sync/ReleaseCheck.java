@@ -7,7 +7,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

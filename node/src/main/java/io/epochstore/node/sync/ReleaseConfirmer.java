@@ -8,7 +8,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,7 +2,7 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
 import io.epochstore.store.BlobStore;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import org.jspecify.annotations.Nullable;
 
 /**

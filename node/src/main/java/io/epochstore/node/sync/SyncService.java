@@ -6,7 +6,7 @@ import io.epochstore.core.message.LedgerRequest.SyncReport;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.NodeContext;
+import io.epochstore.node.membership.NodeContext;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 

@@ -6,7 +6,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest.HolderReport;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

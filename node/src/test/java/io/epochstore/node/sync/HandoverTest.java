@@ -11,7 +11,7 @@ import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.SyncRequest;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

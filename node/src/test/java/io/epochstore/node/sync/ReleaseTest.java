@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

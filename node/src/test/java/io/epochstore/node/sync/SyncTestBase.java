@@ -16,7 +16,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.core.message.Response;
 import io.epochstore.node.NodeTestBase;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;

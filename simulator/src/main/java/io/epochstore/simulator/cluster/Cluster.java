@@ -6,7 +6,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.node.NodeConfig;
+import io.epochstore.node.membership.NodeConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -10,7 +10,7 @@ import io.epochstore.simulator.check.SavedBlobs;
 import io.epochstore.simulator.check.Traces;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.StorageMachine;
-import io.epochstore.store.CopyState;
+import io.epochstore.store.index.CopyState;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;

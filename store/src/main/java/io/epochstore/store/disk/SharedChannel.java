@@ -1,6 +1,6 @@
 package io.epochstore.store.disk;
 
-import io.epochstore.core.disk.FileRange;
+import io.epochstore.core.FileRange;
 import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;

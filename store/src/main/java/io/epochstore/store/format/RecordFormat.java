@@ -4,7 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
-import io.epochstore.core.disk.FileRange;
+import io.epochstore.core.FileRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -4,7 +4,6 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.PartitionUsage;
-import io.epochstore.store.CopyState;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.runtime.RequestHandler;
+import io.epochstore.core.rpc.RequestHandler;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -7,7 +7,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.runtime.Transport;
+import io.epochstore.core.rpc.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -1,0 +1,198 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.RequestWindow;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine that runs until it has an answer or its deadline passes. Responses and new maps advance it. While it is
+ * unfinished it also gets ticks, at doubling intervals, on which it hedges and retries. While it {@link #isWaiting} it only
+ * looks for a newer map once a second, so that a backlog does not take the CPU time that is needed to clear it.
+ */
+abstract class ClientOperation {
+    private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How often a waiting operation looks for a newer map, which may name other nodes. */
+    private static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An operation is late in this last fraction of its timeout. */
+    private static final int LATE_TIMEOUT_DIVISOR = 5;
+
+    /** From this tick on an operation is stalled: it asks for a newer map and spares no node. */
+    private static final int STALLED_TICK_COUNT = 4;
+
+    /** The errors that tell the caller more than {@code UNAVAILABLE} does, least specific first. */
+    private static final List<ErrorCode> SPECIFIC_ERROR_CODES = List.of(
+            ErrorCode.DAMAGED_COPY,
+            ErrorCode.UNAUTHORIZED,
+            ErrorCode.INCOMPATIBLE_VERSION,
+            ErrorCode.NO_SPACE,
+            ErrorCode.NO_QUORUM);
+
+    final OperationContext context;
+    final long startNanos;
+
+    private final TickQueue tickQueue;
+    private int tickCount;
+    private boolean isFinished;
+    private @Nullable Failure mostSpecificFailure;
+    private EventLoop.@Nullable Timer waitTimer;
+
+    ClientOperation(OperationContext context, TickQueue tickQueue) {
+        this.context = context;
+        this.tickQueue = tickQueue;
+        startNanos = context.loop.readNanos();
+    }
+
+    /** Does whatever the newest map and the responses so far permit. Never called once the operation has finished. */
+    abstract void advance();
+
+    abstract void handleTick();
+
+    /** Finishes the operation with {@code failure}, which is the most specific one that it has seen. */
+    abstract void handleDeadline(Failure failure);
+
+    /** Whether a tick could achieve nothing. Whatever ends that state calls {@link #resumeTicks}. */
+    boolean isWaiting() {
+        return false;
+    }
+
+    long getDeadlineNanos() {
+        return startNanos + context.timeoutNanos;
+    }
+
+    final void start() {
+        context.addOperationCount(1);
+        tickQueue.addOperation(this);
+        advance();
+    }
+
+    final boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Whether the operation has had a tick. */
+    final boolean isOverdue() {
+        return tickCount > 0;
+    }
+
+    final boolean isStalled() {
+        return tickCount >= STALLED_TICK_COUNT;
+    }
+
+    final void markFinished() {
+        if (isFinished) {
+            throw new IllegalStateException("the operation has finished twice");
+        }
+        isFinished = true;
+        context.addOperationCount(-1);
+        context.removeMapWaiter(this);
+        cancelWaitTimer();
+    }
+
+    /** Creates an entry for a {@link RequestWindow}, which runs {@code callback} and then advances the operation. */
+    final RequestWindow.Waiter createWaiter(Runnable callback) {
+        return new RequestWindow.Waiter(getDeadlineNanos() - context.timeoutNanos / LATE_TIMEOUT_DIVISOR, () -> {
+            callback.run();
+            resumeTicks();
+            advance();
+        });
+    }
+
+    final void resumeTicks() {
+        if (waitTimer != null) {
+            cancelWaitTimer();
+            scheduleTick(computeTickIntervalNanos());
+        }
+    }
+
+    /** Has {@link #advance} called when the next map is adopted. */
+    final void awaitNewMap() {
+        context.addMapWaiter(this);
+        context.router.refreshMap();
+    }
+
+    final void recordFailure(Failure failure) {
+        if (mostSpecificFailure == null
+                || SPECIFIC_ERROR_CODES.indexOf(failure.code())
+                        >= SPECIFIC_ERROR_CODES.indexOf(mostSpecificFailure.code())) {
+            mostSpecificFailure = failure;
+        }
+    }
+
+    /** Whether the nodes refuse this client itself, so that the caller must change its credentials or its version. */
+    static boolean isClientRefusal(ErrorCode code) {
+        return code == ErrorCode.UNAUTHORIZED || code == ErrorCode.INCOMPATIBLE_VERSION;
+    }
+
+    /** Returns {@code response} as a failure, which it is if the caller did not expect its type. */
+    static Failure convertToFailure(Response response) {
+        return response instanceof Failure failure
+                ? failure
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "unexpected response type=" + response.getClass().getSimpleName());
+    }
+
+    final Failure getMostSpecificFailure() {
+        ClusterMap map = context.router.findMap();
+        if (map == null) {
+            Failure cause = Objects.requireNonNullElse(
+                    context.router.findMapFailure(), new Failure(ErrorCode.UNAVAILABLE, "no seed has one or answers"));
+            return new Failure(cause.code(), "cannot get the cluster map: " + cause.message());
+        }
+        if (!map.hasPlacement()) {
+            return new Failure(ErrorCode.UNAVAILABLE, "the cluster has no placement until three nodes are added");
+        }
+        String message = isWaiting()
+                ? "the replicas have not answered this client's earlier requests"
+                : "too few replicas are live and answer";
+        return Objects.requireNonNullElse(mostSpecificFailure, new Failure(ErrorCode.UNAVAILABLE, message));
+    }
+
+    final void runTick() {
+        if (isFinished) {
+            return;
+        }
+        waitTimer = null;
+        if (context.loop.readNanos() - getDeadlineNanos() >= 0) {
+            handleDeadline(getMostSpecificFailure());
+        } else if (isWaiting()) {
+            waitTimer = scheduleTick(WAIT_CHECK_INTERVAL_NANOS);
+            context.router.refreshMap();
+            advance();
+        } else {
+            scheduleTick(computeTickIntervalNanos());
+            tickCount++;
+            if (isStalled() || context.router.isMapBehind()) {
+                awaitNewMap();
+            }
+            handleTick();
+        }
+    }
+
+    private long computeTickIntervalNanos() {
+        return Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
+    }
+
+    private EventLoop.Timer scheduleTick(long intervalNanos) {
+        // Jitter keeps the retries of operations that failed together from arriving together.
+        long delayNanos = intervalNanos - context.loop.getRandom().nextLong(intervalNanos / 4);
+        return context.loop.schedule(
+                Math.clamp(getDeadlineNanos() - context.loop.readNanos(), 0, delayNanos), this::runTick);
+    }
+
+    private void cancelWaitTimer() {
+        if (waitTimer != null) {
+            waitTimer.cancel();
+            waitTimer = null;
+        }
+    }
+}

@@ -1,0 +1,267 @@
+package io.epochstore.client;
+
+import io.epochstore.client.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.core.runtime.Lane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P3: an existence check of up to {@link Limits#MAX_MESSAGE_DIGESTS} digests, with one request to each node concerned. A
+ * blob is saved by the same evidence as a write, and missing only by P6. One with too few acknowledgments is written again
+ * from a holder. With {@link Evidence#CONTENT}, that write is also what verifies the copies of a large blob.
+ */
+final class ExistenceCheck extends LookupOperation {
+    /** What is known about one digest. */
+    enum Verdict {
+        UNDECIDED,
+        SAVED,
+        MISSING
+    }
+
+    private static final int MAX_CONCURRENT_COMPLETIONS = 16;
+
+    /** How long a pending answer or a newer map is awaited before a write is completed, which costs far more. */
+    private static final long COMPLETION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final class Entry {
+        final Digest digest;
+        Verdict verdict = Verdict.UNDECIDED;
+
+        @Nullable
+        ReplicaAnswers answers;
+
+        boolean isOpen = true;
+        boolean isCompleting;
+
+        Entry(Digest digest) {
+            this.digest = digest;
+        }
+    }
+
+    /** One digest of a request to the node at {@code peerIndex} of its route. */
+    private record Question(Entry entry, ReplicaAnswers answers, int peerIndex) {}
+
+    private record Completion(Entry entry, Peer holder) {}
+
+    private final List<Entry> entries;
+    private final Evidence evidence;
+    private final BiConsumer<List<Verdict>, @Nullable Failed> callback;
+    private final Deque<Completion> queuedCompletions = new ArrayDeque<>();
+    private final Map<Peer, List<Question>> unsentQuestions = new LinkedHashMap<>();
+    private int runningCompletionCount;
+    private int remainingCount;
+    private long routedEpoch;
+    private boolean mayCompleteEarly;
+
+    /** Creates a check whose {@code callback} gets a verdict for each digest and, at the deadline, the cause. */
+    ExistenceCheck(
+            OperationContext context,
+            List<Digest> digests,
+            Evidence evidence,
+            BiConsumer<List<Verdict>, @Nullable Failed> callback) {
+        super(context, context.smallReadTicks);
+        this.evidence = evidence;
+        this.callback = callback;
+        entries = digests.stream().map(Entry::new).toList();
+        remainingCount = entries.size();
+    }
+
+    @Override
+    void advance() {
+        routedEpoch = context.router.getEpoch();
+        for (Entry entry : entries) {
+            if (entry.isOpen && (entry.answers == null || entry.answers.route.getEpoch() != routedEpoch)) {
+                Route route = context.router.findRoute(entry.digest);
+                if (route == null) {
+                    awaitNewMap();
+                    return;
+                }
+                entry.answers = new ReplicaAnswers(route);
+            }
+            advanceEntry(entry);
+        }
+        sendRequests();
+    }
+
+    @Override
+    void handleTick() {
+        permitFreshEpochRetry();
+        mayCompleteEarly = context.loop.readNanos() - startNanos >= COMPLETION_DELAY_NANOS;
+        for (Entry entry : entries) {
+            if (entry.isOpen && entry.answers != null) {
+                entry.answers.resetFailures();
+            }
+        }
+        advance();
+    }
+
+    /** The verification of a large blob ends by the deadline of its write, which grows with the size. */
+    @Override
+    long getDeadlineNanos() {
+        return evidence == Evidence.CONTENT && runningCompletionCount > 0
+                ? context.loop.readNanos() + context.timeoutNanos
+                : super.getDeadlineNanos();
+    }
+
+    @Override
+    void handleDeadline(Failure failure) {
+        finish(createLookupError(failure));
+    }
+
+    private void advanceEntry(Entry entry) {
+        ReplicaAnswers answers = entry.answers;
+        if (!entry.isOpen || answers == null) {
+            return;
+        }
+        if (answers.provesSaved()) {
+            decideEntry(entry, Verdict.SAVED);
+            return;
+        }
+        Peer holder = answers.findPeer(Answer.ACKNOWLEDGED, 0);
+        holder = holder == null ? answers.findPeer(Answer.HELD, 0) : holder;
+        if (holder == null && checkAbsence(answers)) {
+            decideEntry(entry, Verdict.MISSING);
+            return;
+        }
+        queueQuestions(entry, answers, isStalled());
+        boolean expectsNews = answers.expectsPromptAnswer()
+                || context.router.isMapBehind()
+                || routedEpoch != context.router.getEpoch();
+        // Under overload every answer is late, and completions would add a read and a write for each digest.
+        if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : expectsNews)) {
+            return;
+        }
+        if (holder != null) {
+            entry.isCompleting = true;
+            queuedCompletions.addLast(new Completion(entry, holder));
+        } else if (mayCompleteEarly && answers.isCoverUnattainable()) {
+            // Only an operator can end this state, and the caller's upload need not wait for the deadline.
+            decideEntry(entry, Verdict.UNDECIDED);
+        } else if (!answers.isCoveredByAbsent()) {
+            answers.includeFormerHolders();
+            queueQuestions(entry, answers, true);
+        }
+    }
+
+    private void queueQuestions(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
+        for (int index = 0; index < answers.route.getPeerCount(); index++) {
+            if (answers.getAnswer(index) == Answer.UNASKED && (includesAvoided || !answers.route.isAvoided(index))) {
+                answers.markPending(index);
+                unsentQuestions
+                        .computeIfAbsent(answers.route.getPeer(index), _ -> new ArrayList<>())
+                        .add(new Question(entry, answers, index));
+            }
+        }
+    }
+
+    /** Sends what {@link #advanceEntry} has queued, or finishes if nothing remains to be decided. */
+    private void sendRequests() {
+        if (remainingCount == 0) {
+            finish(null);
+            return;
+        }
+        unsentQuestions.forEach((peer, questions) -> {
+            List<Digest> digests = new ArrayList<>(questions.size());
+            questions.forEach(question -> digests.add(question.entry().digest));
+            peer.sendRequest(
+                    Lane.INTERACTIVE,
+                    new CheckDigests(routedEpoch, digests, evidence == Evidence.CONTENT),
+                    REQUEST_TIMEOUT_NANOS,
+                    response -> handleResponse(questions, response));
+        });
+        unsentQuestions.clear();
+        while (runningCompletionCount < MAX_CONCURRENT_COMPLETIONS && !queuedCompletions.isEmpty()) {
+            startCompletion(queuedCompletions.removeFirst());
+        }
+    }
+
+    private void handleResponse(List<Question> questions, Response response) {
+        if (isFinished()) {
+            return;
+        }
+        Holdings accepted = null;
+        if (!(response instanceof Holdings reported) || reported.holdings().size() != questions.size()) {
+            recordFailure(convertToFailure(response));
+        } else if (checkEpoch(reported.epoch(), questions.getFirst().answers().route)) {
+            accepted = reported;
+        }
+        for (int index = 0; index < questions.size(); index++) {
+            Question question = questions.get(index);
+            Answer answer = accepted == null
+                    ? Answer.FAILED
+                    : convertToAnswer(accepted.holdings().get(index));
+            question.answers().recordAnswer(question.peerIndex(), answer, accepted != null && accepted.hasLease());
+            advanceEntry(question.entry());
+        }
+        sendRequests();
+        if (!isFinished() && routedEpoch != context.router.getEpoch()) {
+            advance();
+        }
+    }
+
+    private static Answer convertToAnswer(Holding holding) {
+        return switch (holding) {
+            case ABSENT -> Answer.ABSENT;
+            case ACKNOWLEDGED -> Answer.ACKNOWLEDGED;
+            case HELD -> Answer.HELD;
+            case UNKNOWN -> Answer.FAILED;
+        };
+    }
+
+    private void startCompletion(Completion completion) {
+        Entry entry = completion.entry();
+        if (!entry.isOpen) {
+            return;
+        }
+        runningCompletionCount++;
+        ReadOperation.startRead(context, new ReadQuery.Inline(entry.digest), completion.holder(), (result, holder) -> {
+            if (result instanceof GetResult.Found found) {
+                WriteOperation.startWrite(
+                        context,
+                        entry.digest,
+                        ClusterSource.createSource(context, entry.digest, found, holder),
+                        WriteOperation.NEWEST_EPOCH,
+                        written -> endCompletion(
+                                entry, written instanceof PutResult.Saved ? Verdict.SAVED : Verdict.UNDECIDED));
+            } else {
+                endCompletion(entry, result instanceof GetResult.NotFound ? Verdict.MISSING : Verdict.UNDECIDED);
+            }
+        });
+    }
+
+    private void endCompletion(Entry entry, Verdict verdict) {
+        runningCompletionCount--;
+        if (!isFinished()) {
+            decideEntry(entry, verdict);
+            sendRequests();
+        }
+    }
+
+    private void decideEntry(Entry entry, Verdict verdict) {
+        if (entry.isOpen) {
+            entry.isOpen = false;
+            entry.verdict = verdict;
+            remainingCount--;
+        }
+    }
+
+    private void finish(@Nullable Failed cause) {
+        markFinished();
+        callback.accept(entries.stream().map(entry -> entry.verdict).toList(), cause);
+    }
+}

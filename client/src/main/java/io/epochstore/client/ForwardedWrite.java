@@ -1,0 +1,164 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Response;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to write through a member that forwards the content to the others, so that the client sends it once. After
+ * any failure a {@link WriteOperation} takes over, and sends the content to the members that lack the blob.
+ */
+final class ForwardedWrite extends ClientOperation {
+    private static final long SMALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Digest digest;
+    private final BlobSource source;
+    private final Consumer<PutResult> callback;
+    private @Nullable Peer forwarder;
+    private boolean hasSentContent;
+
+    private ForwardedWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        super(context, context.writeTicks);
+        this.digest = digest;
+        this.source = source;
+        this.callback = callback;
+    }
+
+    static void startWrite(
+            OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        new ForwardedWrite(context, digest, source, callback).start();
+    }
+
+    @Override
+    void advance() {
+        if (forwarder != null) {
+            return;
+        }
+        Route route = context.router.findRoute(digest);
+        if (route == null && !isStalled()) {
+            awaitNewMap();
+            return;
+        }
+        forwarder = route == null ? null : chooseForwarder(route);
+        if (forwarder == null) {
+            finish(null);
+        } else {
+            new ForwardedSequence().sendNextRequest();
+        }
+    }
+
+    @Override
+    void handleTick() {
+        advance();
+    }
+
+    /** Once the attempt has begun, the timeouts of its requests end it. */
+    @Override
+    long getDeadlineNanos() {
+        return forwarder == null ? super.getDeadlineNanos() : context.loop.readNanos() + context.timeoutNanos;
+    }
+
+    @Override
+    void handleDeadline(Response.Failure failure) {
+        finish(null);
+    }
+
+    private @Nullable Peer chooseForwarder(Route route) {
+        for (int step = 0; step < ReplicaSet.SIZE; step++) {
+            int index = (Route.getHomeIndex(digest) + step) % ReplicaSet.SIZE;
+            if (!route.isAvoided(index)) {
+                return route.getPeer(index);
+            }
+        }
+        return null;
+    }
+
+    /** The request to a silent member times out on the forwarder before this one does. */
+    private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
+        hasSentContent |= !(write instanceof BlobRequest.Commit);
+        int memberTimeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+        Objects.requireNonNull(forwarder)
+                .sendRequest(
+                        write.getLane(),
+                        new BlobRequest.Forward(memberTimeoutMillis, write),
+                        timeoutNanos + SMALL_TIMEOUT_NANOS / 2,
+                        handler);
+    }
+
+    private void finish(@Nullable Response response) {
+        markFinished();
+        if (response instanceof Response.Saved(long epoch, boolean wasPresent)) {
+            source.close();
+            // The content of a large blob is sent only after the members have reported that they lack it.
+            boolean wasMissing = hasSentContent && source.getSize() > Limits.MAX_INLINE_BYTES;
+            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent && !wasMissing));
+        } else {
+            context.writeRetryCount++;
+            WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, this::reportFallback);
+        }
+    }
+
+    /** The copies that the fallback has found may be those of the failed attempt. */
+    private void reportFallback(PutResult result) {
+        callback.accept(
+                hasSentContent && result instanceof PutResult.Saved saved
+                        ? new PutResult.Saved(digest, saved.size(), saved.epoch(), false)
+                        : result);
+    }
+
+    /** Sends each request through the forwarder, and repeats none. */
+    private final class ForwardedSequence extends WriteSequence {
+        ForwardedSequence() {
+            super(context, digest, source);
+        }
+
+        @Override
+        void sendCommit(long uploadId) {
+            boolean isFirstRequest = uploadId == 0;
+            var commit = new BlobRequest.Commit(context.router.getEpoch(), digest, uploadId);
+            sendWrite(commit, isFirstRequest ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS, response -> {
+                if (isFirstRequest && acceptContentNeeded(response)) {
+                    sendNextRequest();
+                } else {
+                    finish(response);
+                }
+            });
+        }
+
+        @Override
+        void sendPut() {
+            source.readChunk(0, (int) size, result -> {
+                if (result instanceof ChunkResult.Chunk(byte[] content)) {
+                    sendWrite(
+                            new BlobRequest.Put(context.router.getEpoch(), digest, content),
+                            size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+                            ForwardedWrite.this::finish);
+                } else {
+                    finish(null);
+                }
+            });
+        }
+
+        @Override
+        void sendChunk(BlobRequest.StageChunk chunk, long timeoutNanos, Consumer<Response> handler) {
+            sendWrite(chunk, timeoutNanos, handler);
+        }
+
+        @Override
+        void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
+            if (error == null) {
+                sendNextRequest();
+            } else {
+                finish(null);
+            }
+        }
+    }
+}

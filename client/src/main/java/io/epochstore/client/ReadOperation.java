@@ -1,0 +1,310 @@
+package io.epochstore.client;
+
+import io.epochstore.client.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.RequestWindow;
+import io.epochstore.client.routing.Route;
+import io.epochstore.client.routing.TrafficClass;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Absent;
+import io.epochstore.core.message.Response.Content;
+import io.epochstore.core.message.Response.Failure;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
+ *
+ * <p>It asks the node that {@link ReplicaSelector} prefers, and one more after each failure or tick. After the first "absent"
+ * it asks all healthy nodes of all sets at once. If those give neither content nor a cover, it asks the former
+ * holders, the avoided and {@code FAILED} members, and last the seeds. A read waits while the {@link RequestWindow} of
+ * every node is full.
+ */
+sealed class ReadOperation extends LookupOperation permits HotRead {
+    private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int MAX_SEEDS_PER_TICK = 4;
+
+    /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
+    private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    final ReadQuery query;
+    final TrafficClass trafficClass;
+    final @Nullable Peer preferredHolder;
+
+    private final BiConsumer<GetResult, @Nullable Peer> callback;
+    private @Nullable ReplicaAnswers answers;
+    private int askedSeedCount;
+    private RequestWindow.@Nullable Waiter waiter;
+
+    /** A request that has timed out is probably still in its node's queue. */
+    private boolean hasTimedOut;
+
+    ReadOperation(
+            OperationContext context,
+            ReadQuery query,
+            @Nullable Peer preferredHolder,
+            BiConsumer<GetResult, @Nullable Peer> callback) {
+        super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
+        this.query = query;
+        trafficClass = query instanceof ReadQuery.Range ? TrafficClass.BULK_READ : TrafficClass.SMALL_READ;
+        this.preferredHolder = preferredHolder;
+        this.callback = callback;
+    }
+
+    /** Starts a read whose {@code callback} gets the result and, if the blob was found, the node that served it. */
+    static void startRead(
+            OperationContext context,
+            ReadQuery query,
+            @Nullable Peer preferredHolder,
+            BiConsumer<GetResult, @Nullable Peer> callback) {
+        if (query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest())) {
+            new HotRead(context, query, preferredHolder, callback).start();
+        } else {
+            new ReadOperation(context, query, preferredHolder, callback).start();
+        }
+    }
+
+    @Override
+    void advance() {
+        if (!isQueued()) {
+            askNodes();
+        }
+    }
+
+    @Override
+    boolean isWaiting() {
+        return waiter != null;
+    }
+
+    /** Returns the index of the node to ask next, or -1. */
+    int findBestNode(ReplicaAnswers current) {
+        return ReplicaSelector.findNodeFromHome(current, trafficClass, preferredHolder, query.digest());
+    }
+
+    /** Called when a node answers "absent", at any epoch. */
+    void handleAbsentResponse() {}
+
+    void reportResult(GetResult result, @Nullable Peer holder) {
+        callback.accept(result, holder);
+    }
+
+    final void finish(GetResult result, @Nullable Peer holder) {
+        markFinished();
+        leaveQueues();
+        reportResult(result, holder);
+    }
+
+    /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
+    private boolean isQueued() {
+        return answers != null
+                && (answers.isQueuedWithoutAlternative()
+                        || (hasTimedOut && answers.countAnswers(Answer.ABSENT) == 0 && isEveryMemberAvoided()));
+    }
+
+    private boolean isEveryMemberAvoided() {
+        Route route = context.router.findRoute(query.digest());
+        return route != null && IntStream.range(0, route.getMemberCount()).allMatch(route::isAvoided);
+    }
+
+    private void askNodes() {
+        if (answers == null || answers.route.getEpoch() != context.router.getEpoch()) {
+            Route route = context.router.findRoute(query.digest());
+            if (route == null) {
+                awaitNewMap();
+            } else {
+                leaveQueues();
+                answers = new ReplicaAnswers(route);
+                answers.includeFormerHoldersIfNeeded(preferredHolder);
+                if (!askBestNode(answers)) {
+                    joinQueues(answers);
+                }
+            }
+            return;
+        }
+        if (answers.countAnswers(Answer.ABSENT) > 0) {
+            if (checkAbsence(answers)) {
+                finish(new GetResult.NotFound(), null);
+                return;
+            }
+            askRemainingNodes(answers, isStalled());
+        }
+        if (!answers.expectsPromptAnswer() && !answers.isCoveredByAbsent()) {
+            failOver(answers);
+        }
+    }
+
+    /**
+     * Asks another node. If that is as impaired as one whose answer is pending, the cause is probably overload, which
+     * more requests would sustain. So such a request needs the budget for hedges.
+     */
+    private void failOver(ReplicaAnswers current) {
+        current.includeFormerHoldersIfNeeded(preferredHolder);
+        int index = findBestNode(current);
+        if (index < 0) {
+            joinQueues(current);
+        } else if (!current.route.isAvoided(index)
+                || current.countAnswers(Answer.PENDING) == 0
+                || context.router.getHedgePolicy().tryAcquireHedge()) {
+            int unaskedCount = current.countAnswers(Answer.UNASKED) + current.countAnswers(Answer.EXCLUDED);
+            context.readFailoverCount += unaskedCount < current.route.getPeerCount() ? 1 : 0;
+            askNode(current, index);
+        }
+    }
+
+    /** Waits for a slot at any unasked node, all of whose windows are full. Nodes that have failed count as unasked. */
+    private void joinQueues(ReplicaAnswers current) {
+        if (waiter != null || current.countAnswers(Answer.UNASKED) == 0) {
+            return;
+        }
+        current.resetFailures();
+        waiter = createWaiter(this::leaveQueues);
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (current.getAnswer(index) == Answer.UNASKED) {
+                current.route.getPeer(index).getWindow(trafficClass).addWaiter(waiter);
+            }
+        }
+    }
+
+    private void leaveQueues() {
+        if (waiter != null) {
+            waiter.cancel();
+            waiter = null;
+        }
+    }
+
+    @Override
+    void handleTick() {
+        if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
+            return;
+        }
+        permitFreshEpochRetry();
+        if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
+            hedge(answers);
+        }
+        askNodes();
+        if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
+            boolean isHedge = answers != null && answers.countAnswers(Answer.PENDING) > 0;
+            if (!isHedge || context.router.getHedgePolicy().tryAcquireHedge()) {
+                askSeeds();
+            }
+        }
+    }
+
+    @Override
+    void handleDeadline(Failure failure) {
+        finish(createLookupError(failure), null);
+    }
+
+    private void hedge(ReplicaAnswers current) {
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (current.getAnswer(index) == Answer.PENDING) {
+                current.route.getPeer(index).checkSilence();
+            }
+        }
+        if (isStalled() || current.countAnswers(Answer.UNASKED) == 0) {
+            current.resetFailures();
+        }
+        if (isStalled()) {
+            if (!current.isCoveredByAbsent()) {
+                current.includeFormerHolders();
+            }
+            askRemainingNodes(current, true);
+        } else if (current.countAnswers(Answer.ABSENT) == 0
+                && current.expectsPromptAnswer()
+                && context.router.getHedgePolicy().tryAcquireHedge()) {
+            // Only a hedge against a responsive node needs the budget. Leaving a silent one is failover, in advance().
+            context.hedgedReadCount++;
+            askBestNode(current);
+        }
+    }
+
+    /** Returns false if no node may be asked. */
+    private boolean askBestNode(ReplicaAnswers current) {
+        int index = findBestNode(current);
+        if (index >= 0) {
+            askNode(current, index);
+        }
+        return index >= 0;
+    }
+
+    private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (ReplicaSelector.mayAskNode(current, trafficClass, index)
+                    && (includesAvoided || !current.route.isAvoided(index))) {
+                askNode(current, index);
+            }
+        }
+    }
+
+    private void askNode(ReplicaAnswers current, int index) {
+        Peer peer = current.route.getPeer(index);
+        current.markPending(index);
+        leaveQueues();
+        resumeTicks();
+        sendQuery(peer, current.route.getEpoch(), response -> {
+            if (isFinished() || acceptContent(peer, response)) {
+                return;
+            }
+            hasTimedOut |= response instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT;
+            if (response instanceof Absent) {
+                handleAbsentResponse();
+            }
+            if (response instanceof Absent(long epoch, boolean hasLease) && checkEpoch(epoch, current.route)) {
+                current.recordAnswer(index, Answer.ABSENT, hasLease);
+            } else {
+                current.recordAnswer(index, Answer.FAILED, false);
+            }
+            advance();
+        });
+    }
+
+    /** A seed may hold the blob even if the map is stale or missing. Its "absent" proves nothing. */
+    private void askSeeds() {
+        List<Peer> seeds = context.router.listSeeds();
+        // Without a cover or a ledger majority every miss runs until its deadline, and must not multiply the load.
+        if (askedSeedCount >= seeds.size() && answers != null && answers.countAnswers(Answer.ABSENT) > 0) {
+            return;
+        }
+        for (int count = Math.min(seeds.size(), MAX_SEEDS_PER_TICK); count > 0; count--) {
+            Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
+            if (seed.getWindow(trafficClass).isFull()) {
+                continue;
+            }
+            sendQuery(seed, context.router.getEpoch(), response -> {
+                if (!isFinished() && response instanceof Content) {
+                    acceptContent(seed, response);
+                }
+            });
+        }
+    }
+
+    private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
+        if (query instanceof ReadQuery.Range range) {
+            peer.sendContentRequest(
+                    trafficClass, query.createRequest(epoch), range.length(), BULK_TIMEOUT_NANOS, handler);
+        } else {
+            peer.sendContentRequest(trafficClass, query.createRequest(epoch), 0, REQUEST_TIMEOUT_NANOS, handler);
+        }
+    }
+
+    /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */
+    private boolean acceptContent(Peer peer, Response response) {
+        if (response instanceof Content content) {
+            if (query.isValid(content)) {
+                finish(new GetResult.Found(content.size(), content.bytes()), peer);
+                return true;
+            }
+            recordFailure(new Failure(
+                    ErrorCode.DAMAGED_COPY,
+                    "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));
+        } else if (!(response instanceof Absent)) {
+            recordFailure(convertToFailure(response));
+        }
+        return false;
+    }
+}

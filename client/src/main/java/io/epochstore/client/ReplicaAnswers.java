@@ -1,0 +1,198 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.map.CoverRule;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes of one route have said about one digest, at exactly the route's epoch, and what that proves. */
+final class ReplicaAnswers {
+    /** The state of one node. */
+    enum Answer {
+        /** A former holder that is not to be asked while the members may still decide the operation. */
+        EXCLUDED,
+        UNASKED,
+        PENDING,
+        /** An error, an answer at another epoch, or a copy in an unknown state. */
+        FAILED,
+        ABSENT,
+        HELD,
+        ACKNOWLEDGED
+    }
+
+    final Route route;
+    private final Answer[] answers;
+
+    /** Whether a current member has answered "absent" without an epoch lease. */
+    private boolean lacksLease;
+
+    ReplicaAnswers(Route route) {
+        this.route = route;
+        answers = new Answer[route.getPeerCount()];
+        Arrays.fill(answers, 0, route.getMemberCount(), Answer.UNASKED);
+        Arrays.fill(answers, route.getMemberCount(), answers.length, Answer.EXCLUDED);
+    }
+
+    Answer getAnswer(int index) {
+        return answers[index];
+    }
+
+    void markPending(int index) {
+        answers[index] = Answer.PENDING;
+    }
+
+    void recordAnswer(int index, Answer answer, boolean hasLease) {
+        answers[index] = answer;
+        lacksLease |= answer == Answer.ABSENT && index < ReplicaSet.SIZE && !hasLease;
+    }
+
+    /** Makes the former holders eligible to be asked. */
+    void includeFormerHolders() {
+        for (int index = route.getMemberCount(); index < answers.length; index++) {
+            if (answers[index] == Answer.EXCLUDED) {
+                answers[index] = Answer.UNASKED;
+            }
+        }
+    }
+
+    /** Includes the former holders if {@code knownHolder} is one, or if no further answer of a member is expected soon. */
+    void includeFormerHoldersIfNeeded(@Nullable Peer knownHolder) {
+        for (int index = route.getMemberCount(); index < answers.length; index++) {
+            if (answers[index] == Answer.EXCLUDED
+                    && (route.getPeer(index).equals(knownHolder) || !expectsMemberAnswer())) {
+                includeFormerHolders();
+            }
+        }
+    }
+
+    int countAnswers(Answer expected) {
+        int count = 0;
+        for (Answer answer : answers) {
+            if (answer == expected) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the first node with this answer, searching cyclically from {@code startIndex}, or null. */
+    @Nullable
+    Peer findPeer(Answer expected, int startIndex) {
+        for (int step = 0; step < answers.length; step++) {
+            int index = (startIndex + step) % answers.length;
+            if (answers[index] == expected) {
+                return route.getPeer(index);
+            }
+        }
+        return null;
+    }
+
+    /** Makes the nodes that failed eligible to be asked again. */
+    void resetFailures() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.FAILED) {
+                answers[index] = Answer.UNASKED;
+            }
+        }
+    }
+
+    /** Whether an answer is pending from a node that is expected to give it promptly. */
+    boolean expectsPromptAnswer() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.PENDING && !route.isAvoided(index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a request waits at a node that is working through its queue, however slowly. */
+    boolean isQueuedAtWorkingNode() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.PENDING && route.getPeer(index).hasAnsweredRecently()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether {@link #isQueuedAtWorkingNode}, and only avoided nodes are left to ask. */
+    boolean isQueuedWithoutAlternative() {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.ABSENT || (answers[index] == Answer.UNASKED && !route.isAvoided(index))) {
+                return false;
+            }
+        }
+        return isQueuedAtWorkingNode();
+    }
+
+    /** Whether some current member is unlikely to answer "absent" soon and with a lease. */
+    boolean needsLedgerRead() {
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            if (answers[index] == Answer.FAILED || (answers[index] != Answer.ABSENT && route.isAvoided(index))) {
+                return true;
+            }
+        }
+        return lacksLease;
+    }
+
+    /** P3: two current members have acknowledged a durable copy in one epoch. */
+    boolean provesSaved() {
+        return countAnswers(Answer.ACKNOWLEDGED) >= ReplicaSet.WRITE_QUORUM;
+    }
+
+    /**
+     * P6: the nodes that answered "absent" cover every set, and the map is fresh. The three current members show that only
+     * with their leases, since a second process of one name or a declared loss lets writes bypass all of them.
+     *
+     * @param freshEpoch the result of a linearizable ledger read that began after the operation did, or 0
+     */
+    boolean provesAbsent(long freshEpoch) {
+        boolean isMapFresh = freshEpoch == route.getEpoch()
+                || (!lacksLease
+                        && answers[0] == Answer.ABSENT
+                        && answers[1] == Answer.ABSENT
+                        && answers[2] == Answer.ABSENT);
+        return isMapFresh && isCoveredByAbsent();
+    }
+
+    boolean isCoveredByAbsent() {
+        // A set whose members are all declared lost is covered by nobody, but "not found" still needs an answer.
+        return countAnswers(Answer.ABSENT) > 0
+                && CoverRule.coversAllSets(route.getMap(), route.getAssignment(), this::hasAnsweredAbsent);
+    }
+
+    /** Whether a cover is missing although all have answered "absent" but gone members and former holders that are not up. */
+    boolean isCoverUnattainable() {
+        for (int index = 0; index < answers.length; index++) {
+            NodeInfo node = route.getNode(index);
+            boolean isAnswerExpected = index < route.getMemberCount() ? !node.isGone() : node.health() == NodeHealth.UP;
+            if (isAnswerExpected && answers[index] != Answer.ABSENT) {
+                return false;
+            }
+        }
+        return !isCoveredByAbsent();
+    }
+
+    private boolean expectsMemberAnswer() {
+        for (int index = 0; index < route.getMemberCount(); index++) {
+            if ((answers[index] == Answer.UNASKED || answers[index] == Answer.PENDING) && !route.isAvoided(index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasAnsweredAbsent(int nodeId) {
+        for (int index = 0; index < answers.length; index++) {
+            if (answers[index] == Answer.ABSENT && route.getPeer(index).getNodeId() == nodeId) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

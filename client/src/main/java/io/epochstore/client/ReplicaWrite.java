@@ -1,0 +1,257 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.RequestWindow;
+import io.epochstore.client.routing.TrafficClass;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request.Ping;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Done;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.Response.Pong;
+import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.runtime.Lane;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part of a {@link WriteOperation}: its attempts, its acknowledgment, and its share of the node's window. */
+final class ReplicaWrite extends WriteSequence {
+    private enum State {
+        IDLE,
+        BUSY,
+        /** Waits for {@link #permitRetry} or a new epoch. */
+        FAILED
+    }
+
+    private final WriteOperation operation;
+    private Peer peer;
+    private State state = State.IDLE;
+
+    private long attemptEpoch = -1;
+    private boolean isRetry;
+    private boolean isCommitPending;
+    private long acknowledgedEpoch = -1;
+    private long staleEpoch = -1;
+    private boolean mayHaveAddedCopy;
+    private long backlogBytes;
+
+    /** Set while the write is idle because it waits for a slot of the node's window. */
+    private RequestWindow.@Nullable Waiter waiter;
+
+    ReplicaWrite(WriteOperation operation, Peer peer) {
+        super(operation.context, operation.digest, operation.source);
+        this.operation = operation;
+        this.peer = peer;
+    }
+
+    Peer getPeer() {
+        return peer;
+    }
+
+    long getAcknowledgedEpoch() {
+        return acknowledgedEpoch;
+    }
+
+    boolean hasAcknowledged() {
+        return acknowledgedEpoch >= 0;
+    }
+
+    /** Whether the node is known to have held the blob before this write. */
+    boolean wasPresent() {
+        return !mayHaveAddedCopy;
+    }
+
+    /** Whether this write may have stored a copy here before its attempt in {@code epoch}, or in that attempt. */
+    boolean mayHaveAddedCopy(long epoch) {
+        return mayHaveAddedCopy || (state == State.BUSY && attemptEpoch < epoch && isSendingContent());
+    }
+
+    /** Whether a request is queued or pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
+    boolean isInProgress(long epoch) {
+        return isQueued() || state == State.BUSY || staleEpoch >= epoch;
+    }
+
+    boolean isQueued() {
+        return waiter != null;
+    }
+
+    boolean hasFailed() {
+        return state == State.FAILED;
+    }
+
+    void permitRetry() {
+        if (state == State.FAILED) {
+            state = State.IDLE;
+        }
+    }
+
+    /** A node sends nothing while it verifies a copy. A pong shows that it and its disk work, and so counts as progress. */
+    void checkCommitProgress() {
+        if (isCommitPending) {
+            peer.sendRequest(Lane.INTERACTIVE, new Ping(), REQUEST_TIMEOUT_NANOS, response -> {
+                if (response instanceof Pong) {
+                    operation.recordProgress();
+                }
+            });
+        }
+    }
+
+    /** Takes the next step toward an acknowledgment in {@code epoch}. The node is now at the address of {@code newestPeer}. */
+    void advance(Peer newestPeer, long epoch) {
+        if (!newestPeer.equals(peer)) {
+            leaveQueue();
+        }
+        if (isInProgress(epoch) || acknowledgedEpoch == epoch || (state == State.FAILED && attemptEpoch == epoch)) {
+            return;
+        }
+        if (!newestPeer.equals(peer)) {
+            releaseBacklog();
+            peer = newestPeer;
+        }
+        if (needsSlot() && peer.getWindow(getTrafficClass()).isFull()) {
+            state = State.IDLE;
+            waiter = operation.createWaiter(this::leaveQueue);
+            peer.getWindow(getTrafficClass()).addWaiter(waiter);
+            return;
+        }
+        operation.context.writeRetryCount += isRetry ? 1 : 0;
+        operation.hasRetried |= isRetry;
+        isRetry = true;
+        state = State.BUSY;
+        attemptEpoch = epoch;
+        sendNextRequest();
+    }
+
+    /** Counts this copy toward the node's backlog until the operation finishes. */
+    void chargeBacklog(long byteCount) {
+        peer.addBacklogBytes(byteCount - backlogBytes);
+        backlogBytes = byteCount;
+    }
+
+    /** Stops whatever has not been sent yet. */
+    void cancelAttempt() {
+        leaveQueue();
+        if (cancelUpload()) {
+            state = State.IDLE;
+        }
+    }
+
+    void release() {
+        cancelAttempt();
+        releaseBacklog();
+    }
+
+    @Override
+    void sendCommit(long uploadId) {
+        Commit commit = new Commit(attemptEpoch, operation.digest, uploadId, Math.max(0, acknowledgedEpoch));
+        isCommitPending = true;
+        peer.sendRequest(commit.getLane(), commit, computeCommitTimeoutNanos(), response -> {
+            isCommitPending = false;
+            handleWriteResponse(response);
+        });
+    }
+
+    /** Holds the request's slots while the source is read, or one free slot would admit every waiting write. */
+    @Override
+    void sendPut() {
+        RequestWindow window = peer.getWindow(getTrafficClass());
+        window.acquireSlots((int) size);
+        operation.source.readChunk(0, (int) size, result -> {
+            sendContent(result);
+            window.releaseSlots((int) size);
+        });
+    }
+
+    @Override
+    void sendChunk(StageChunk chunk, long timeoutNanos, Consumer<Response> handler) {
+        peer.sendRequest(chunk.getLane(), chunk, timeoutNanos, response -> {
+            if (response instanceof Done) {
+                operation.recordProgress();
+            }
+            handler.accept(response);
+        });
+    }
+
+    @Override
+    void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
+        if (error == null) {
+            state = State.IDLE;
+            operation.advance();
+        } else if (hasNodeFailed) {
+            handleFailure(new Failure(error.code(), error.message()));
+        } else {
+            operation.abort(error);
+        }
+    }
+
+    /** A write that has met a new epoch does not queue again, since a long queue could outlast every epoch. */
+    private boolean needsSlot() {
+        return isPutNext() && !(isRetry && staleEpoch == attemptEpoch);
+    }
+
+    private TrafficClass getTrafficClass() {
+        return size <= Limits.MAX_INLINE_BYTES ? TrafficClass.SMALL_WRITE : TrafficClass.BULK_WRITE;
+    }
+
+    private void leaveQueue() {
+        if (waiter != null) {
+            waiter.cancel();
+            waiter = null;
+        }
+    }
+
+    private void releaseBacklog() {
+        chargeBacklog(0);
+    }
+
+    private void sendContent(ChunkResult result) {
+        if (operation.isFinished()) {
+            return;
+        }
+        switch (result) {
+            case ChunkResult.Chunk(byte[] content) ->
+                peer.sendContentRequest(
+                        getTrafficClass(),
+                        new Put(attemptEpoch, operation.digest, content),
+                        content.length,
+                        REQUEST_TIMEOUT_NANOS,
+                        this::handleWriteResponse);
+            case Failed error -> operation.abort(error);
+        }
+    }
+
+    private void handleWriteResponse(Response response) {
+        if (operation.isFinished()) {
+            return;
+        }
+        if (response instanceof Stored stored && stored.epoch() == attemptEpoch) {
+            state = State.IDLE;
+            mayHaveAddedCopy |= !stored.wasPresent();
+            acknowledgedEpoch = attemptEpoch;
+            recordStored();
+            operation.handleAcknowledgment(this);
+        } else if (acceptContentNeeded(response)) {
+            state = State.IDLE;
+            mayHaveAddedCopy = true;
+            isRetry = false;
+            operation.advance();
+        } else {
+            handleFailure(ClientOperation.convertToFailure(response));
+        }
+    }
+
+    private void handleFailure(Failure failure) {
+        state = State.FAILED;
+        if (failure.code() == ErrorCode.STALE_EPOCH) {
+            staleEpoch = attemptEpoch;
+        } else {
+            // After a timeout, or a failed majority check, the retry finds the copy that this attempt has stored.
+            mayHaveAddedCopy |= isSendingContent();
+        }
+        operation.handleFailure(failure);
+    }
+}

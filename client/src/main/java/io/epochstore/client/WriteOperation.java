@@ -1,0 +1,244 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P3: one write. It goes to every live member of the current set, and is saved once two of them have acknowledged it in
+ * the same epoch. A new epoch repeats it, without the content where a member already has that.
+ *
+ * <p>The operation outlives its callback while the third copy is on its way. That copy is sent again only after a stale
+ * epoch, and is left to sync if the node fails or has fallen far behind.
+ */
+final class WriteOperation extends ClientOperation {
+    /** For {@code fixedEpoch}: the write follows the newest map. */
+    static final long NEWEST_EPOCH = -1;
+
+    /** The deadline grows with the size as if the transfer ran at 4 MB/s. */
+    static final long TIMEOUT_NANOS_PER_BYTE = 250;
+
+    /** A write that makes no progress gets the deadline of a blob of at most this size. */
+    private static final long MAX_STALL_BYTES = 32 << 20;
+
+    private static final long MIN_BACKLOG_CHARGE_BYTES = 16 << 10;
+    private static final long MAX_BACKLOG_CHARGE_BYTES = 2 << 20;
+
+    final Digest digest;
+    final BlobSource source;
+    boolean hasRetried;
+
+    private final long fixedEpoch;
+    private final Consumer<PutResult> callback;
+    private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
+    private long lastProgressNanos;
+    private boolean isSaved;
+    private boolean hasFailedReplica;
+
+    private WriteOperation(
+            OperationContext context, Digest digest, BlobSource source, long fixedEpoch, Consumer<PutResult> callback) {
+        super(context, context.writeTicks);
+        this.digest = digest;
+        this.source = source;
+        this.fixedEpoch = fixedEpoch;
+        this.callback = callback;
+        lastProgressNanos = startNanos;
+    }
+
+    /**
+     * Starts a write.
+     *
+     * @param fixedEpoch the epoch of a write that is never retried, or {@link #NEWEST_EPOCH}
+     */
+    static void startWrite(
+            OperationContext context, Digest digest, BlobSource source, long fixedEpoch, Consumer<PutResult> callback) {
+        new WriteOperation(context, digest, source, fixedEpoch, callback).start();
+    }
+
+    @Override
+    void advance() {
+        Route route = context.router.findRoute(digest);
+        // While a newer map is on its way, sending would only earn a refusal.
+        if (route == null
+                || (!isSaved && !isOverdue() && (context.router.isMapBehind() || fixedEpoch > route.getEpoch()))) {
+            awaitNewMap();
+            return;
+        }
+        long epoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
+        for (int index = 0; index < ReplicaSet.SIZE && !isFinished(); index++) {
+            if (route.isLive(index)) {
+                advanceMember(route, route.getPeer(index), epoch);
+            }
+        }
+        if (!isFinished()) {
+            finishIfIdle(route, epoch);
+        }
+    }
+
+    @Override
+    void handleTick() {
+        if (!isSaved && fixedEpoch == NEWEST_EPOCH) {
+            replicas.forEach(ReplicaWrite::permitRetry);
+        }
+        if (source.getSize() > MAX_STALL_BYTES) {
+            replicas.forEach(ReplicaWrite::checkCommitProgress);
+        }
+        advance();
+    }
+
+    @Override
+    boolean isWaiting() {
+        boolean hasQueuedReplica = false;
+        for (ReplicaWrite replica : replicas) {
+            if (replica.hasFailed()) {
+                return false;
+            }
+            hasQueuedReplica |= replica.isQueued();
+        }
+        return hasQueuedReplica;
+    }
+
+    @Override
+    long getDeadlineNanos() {
+        long size = source.getSize();
+        long totalNanos = size * TIMEOUT_NANOS_PER_BYTE;
+        long stallNanos = lastProgressNanos - startNanos + Math.min(size, MAX_STALL_BYTES) * TIMEOUT_NANOS_PER_BYTE;
+        return super.getDeadlineNanos() + Math.min(totalNanos, stallNanos);
+    }
+
+    @Override
+    void handleDeadline(Failure failure) {
+        ErrorCode code = switch (failure.code()) {
+            case NO_QUORUM, NO_SPACE -> failure.code();
+            default -> isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
+        };
+        abort(new Failed(code, failure.message()));
+    }
+
+    void recordProgress() {
+        lastProgressNanos = context.loop.readNanos();
+    }
+
+    void handleAcknowledgment(ReplicaWrite replica) {
+        long epoch = replica.getAcknowledgedEpoch();
+        int acknowledgmentCount = 0;
+        int presentCount = 0;
+        for (ReplicaWrite other : replicas) {
+            if (other.getAcknowledgedEpoch() == epoch) {
+                acknowledgmentCount++;
+                presentCount += other.wasPresent() ? 1 : 0;
+            }
+        }
+        boolean isNewlySaved = !isSaved && acknowledgmentCount >= ReplicaSet.WRITE_QUORUM;
+        isSaved |= isNewlySaved;
+        advance();
+        if (isNewlySaved) {
+            boolean wasAlreadySaved = presentCount >= ReplicaSet.WRITE_QUORUM && !mayHaveFoundOwnCopies(epoch);
+            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasAlreadySaved));
+        }
+    }
+
+    /** Before a retry, sync can spread a copy that this write has stored on one member to the two others. */
+    private boolean mayHaveFoundOwnCopies(long epoch) {
+        return hasRetried && replicas.stream().anyMatch(replica -> replica.mayHaveAddedCopy(epoch));
+    }
+
+    void handleFailure(Failure failure) {
+        ErrorCode code = failure.code();
+        boolean isStale = code == ErrorCode.STALE_EPOCH;
+        if (code == ErrorCode.DIGEST_MISMATCH
+                || code == ErrorCode.TOO_LARGE
+                || (isStale && fixedEpoch != NEWEST_EPOCH)) {
+            abort(new Failed(code, failure.message()));
+            return;
+        }
+        recordFailure(failure);
+        resumeTicks();
+        hasFailedReplica |= !isStale;
+        if (isStale && context.router.isMapBehind()) {
+            awaitNewMap();
+        }
+        advance();
+    }
+
+    /** Ends the write, with {@code error} unless it is already saved. */
+    void abort(Failed error) {
+        finish();
+        if (!isSaved) {
+            callback.accept(error);
+        }
+    }
+
+    private void advanceMember(Route route, Peer peer, long epoch) {
+        ReplicaWrite replica = findReplica(peer);
+        if (replica == null) {
+            if (peer.isBacklogFull() && (isSaved || canSpareMember(route, peer))) {
+                return;
+            }
+            replica = new ReplicaWrite(this, peer);
+            replicas.add(replica);
+        }
+        if (isSaved) {
+            if (replica.hasAcknowledged()) {
+                return;
+            }
+            if (replica.isQueued() && peer.isBacklogFull()) {
+                replicas.remove(replica);
+                replica.release();
+                return;
+            }
+            replica.chargeBacklog(Math.clamp(source.getSize(), MIN_BACKLOG_CHARGE_BYTES, MAX_BACKLOG_CHARGE_BYTES));
+        }
+        replica.advance(peer, epoch);
+    }
+
+    /** Whether the two other members can be expected to save the blob. */
+    private boolean canSpareMember(Route route, Peer peer) {
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            Peer other = route.getPeer(index);
+            if (!other.equals(peer) && (!route.isLive(index) || other.isBacklogFull())) {
+                return false;
+            }
+        }
+        return !hasFailedReplica && !isStalled() && !isWaiting();
+    }
+
+    /** Ends a saved write, or one that may not be retried, once no member is worth waiting for. */
+    private void finishIfIdle(Route route, long epoch) {
+        boolean isInProgress = false;
+        for (ReplicaWrite replica : replicas) {
+            if (!route.isWritable(replica.getPeer())) {
+                replica.cancelAttempt();
+            } else if (!isSaved || !replica.hasAcknowledged()) {
+                isInProgress |= replica.isInProgress(epoch);
+            }
+        }
+        if (!isInProgress && isSaved) {
+            finish();
+        } else if (!isInProgress && fixedEpoch != NEWEST_EPOCH) {
+            handleDeadline(getMostSpecificFailure());
+        }
+    }
+
+    private @Nullable ReplicaWrite findReplica(Peer peer) {
+        for (ReplicaWrite replica : replicas) {
+            if (replica.getPeer().getNodeId() == peer.getNodeId()) {
+                return replica;
+            }
+        }
+        return null;
+    }
+
+    private void finish() {
+        markFinished();
+        replicas.forEach(ReplicaWrite::release);
+        source.close();
+    }
+}

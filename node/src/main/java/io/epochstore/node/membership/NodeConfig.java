@@ -1,0 +1,34 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What a storage node needs to join a cluster.
+ *
+ * @param ledgerSeeds RPC addresses of ledger members; the node learns the others from them
+ * @param cacheBytes the heap that the cache of hot blobs may take
+ */
+public record NodeConfig(
+        UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes, ProcessVersion version) {
+    private static final long MAX_CACHE_BYTES = 32 << 20;
+
+    /** The caches of all nodes of a JVM take at most this part of its heap. */
+    private static final int CACHE_HEAP_DIVISOR = 6;
+
+    public NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds) {
+        this(clusterId, profile, ledgerSeeds, MAX_CACHE_BYTES);
+    }
+
+    public NodeConfig(UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes) {
+        this(clusterId, profile, ledgerSeeds, cacheBytes, ProcessVersion.CURRENT);
+    }
+
+    /** Returns the cache size of each of the {@code jvmNodeCount} nodes that share a heap. */
+    public static long computeCacheBytes(long heapBytes, int jvmNodeCount) {
+        return Math.min(MAX_CACHE_BYTES, heapBytes / CACHE_HEAP_DIVISOR / jvmNodeCount);
+    }
+}
