@@ -48,7 +48,7 @@ public final class ClassInitializer {
         try (var jar = new JarFile(file.toFile())) {
             jar.stream()
                     .map(JarEntry::getName)
-                    .filter(name -> name.endsWith(CLASS_SUFFIX))
+                    .filter(name -> name.endsWith(CLASS_SUFFIX) && !name.endsWith("/package-info.class"))
                     .forEach(ClassInitializer::initializeClass);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

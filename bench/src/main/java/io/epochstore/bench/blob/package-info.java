@@ -1,0 +1,2 @@
+/** Generates the benchmark's blobs, and records which of them are saved, so that any answer can be checked. */
+package io.epochstore.bench.blob;

@@ -1,0 +1,2 @@
+/** The commands that run a local cluster and create credentials. */
+package io.epochstore.cli.local;

@@ -1,0 +1,2 @@
+/** The versioned binary encoding of messages and stored records, derived from their record and sealed types. */
+package io.epochstore.core.codec;

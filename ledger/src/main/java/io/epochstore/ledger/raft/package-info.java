@@ -1,0 +1,4 @@
+/**
+ * The replicated log on Raft: a member's admission, proposals, fresh reads, divergence detection and changes of voters.
+ */
+package io.epochstore.ledger.raft;
