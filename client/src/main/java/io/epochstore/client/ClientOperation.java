@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 abstract class ClientOperation {
     private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** How often a waiting operation looks for a newer map, which may name other nodes. */
+    /** How often a waiting operation looks for a newer map, which may assign other nodes. */
     private static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An operation is late in this last fraction of its timeout. */
     private static final int LATE_TIMEOUT_DIVISOR = 5;
 
-    /** From this tick on an operation is stalled: it asks for a newer map and spares no node. */
+    /** From this tick on an operation is stalled: it requests a newer map and stops skipping slow or suspected nodes. */
     private static final int STALLED_TICK_COUNT = 4;
 
     /** The errors that tell the caller more than {@code UNAVAILABLE} does, least specific first. */

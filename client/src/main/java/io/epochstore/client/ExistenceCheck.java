@@ -54,7 +54,7 @@ final class ExistenceCheck extends LookupOperation {
     }
 
     /** One digest of a request to the node at {@code peerIndex} of its route. */
-    private record Question(Entry entry, ReplicaAnswers answers, int peerIndex) {}
+    private record DigestQuery(Entry entry, ReplicaAnswers answers, int peerIndex) {}
 
     private record Completion(Entry entry, Peer holder) {}
 
@@ -62,7 +62,7 @@ final class ExistenceCheck extends LookupOperation {
     private final Evidence evidence;
     private final BiConsumer<List<Verdict>, @Nullable Failed> callback;
     private final Deque<Completion> queuedCompletions = new ArrayDeque<>();
-    private final Map<Peer, List<Question>> unsentQuestions = new LinkedHashMap<>();
+    private final Map<Peer, List<DigestQuery>> unsentQueries = new LinkedHashMap<>();
     private int runningCompletionCount;
     private int remainingCount;
     private long routedEpoch;
@@ -138,12 +138,12 @@ final class ExistenceCheck extends LookupOperation {
             decideEntry(entry, Verdict.MISSING);
             return;
         }
-        queueQuestions(entry, answers, isStalled());
-        boolean expectsNews = answers.expectsPromptAnswer()
+        enqueueQueries(entry, answers, isStalled());
+        boolean isAnswerOrMapPending = answers.expectsPromptAnswer()
                 || context.router.isMapBehind()
                 || routedEpoch != context.router.getEpoch();
         // Under overload every answer is late, and completions would add a read and a write for each digest.
-        if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : expectsNews)) {
+        if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : isAnswerOrMapPending)) {
             return;
         }
         if (holder != null) {
@@ -154,17 +154,17 @@ final class ExistenceCheck extends LookupOperation {
             decideEntry(entry, Verdict.UNDECIDED);
         } else if (!answers.isCoveredByAbsent()) {
             answers.includeFormerHolders();
-            queueQuestions(entry, answers, true);
+            enqueueQueries(entry, answers, true);
         }
     }
 
-    private void queueQuestions(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
+    private void enqueueQueries(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
         for (int index = 0; index < answers.route.getPeerCount(); index++) {
             if (answers.getAnswer(index) == Answer.UNASKED && (includesAvoided || !answers.route.isAvoided(index))) {
                 answers.markPending(index);
-                unsentQuestions
+                unsentQueries
                         .computeIfAbsent(answers.route.getPeer(index), _ -> new ArrayList<>())
-                        .add(new Question(entry, answers, index));
+                        .add(new DigestQuery(entry, answers, index));
             }
         }
     }
@@ -175,38 +175,38 @@ final class ExistenceCheck extends LookupOperation {
             finish(null);
             return;
         }
-        unsentQuestions.forEach((peer, questions) -> {
-            List<Digest> digests = new ArrayList<>(questions.size());
-            questions.forEach(question -> digests.add(question.entry().digest));
+        unsentQueries.forEach((peer, queries) -> {
+            List<Digest> digests = new ArrayList<>(queries.size());
+            queries.forEach(digestQuery -> digests.add(digestQuery.entry().digest));
             peer.sendRequest(
                     Lane.INTERACTIVE,
                     new CheckDigests(routedEpoch, digests, evidence == Evidence.CONTENT),
                     REQUEST_TIMEOUT_NANOS,
-                    response -> handleResponse(questions, response));
+                    response -> handleResponse(queries, response));
         });
-        unsentQuestions.clear();
+        unsentQueries.clear();
         while (runningCompletionCount < MAX_CONCURRENT_COMPLETIONS && !queuedCompletions.isEmpty()) {
             startCompletion(queuedCompletions.removeFirst());
         }
     }
 
-    private void handleResponse(List<Question> questions, Response response) {
+    private void handleResponse(List<DigestQuery> queries, Response response) {
         if (isFinished()) {
             return;
         }
         Holdings accepted = null;
-        if (!(response instanceof Holdings reported) || reported.holdings().size() != questions.size()) {
+        if (!(response instanceof Holdings reported) || reported.holdings().size() != queries.size()) {
             recordFailure(convertToFailure(response));
-        } else if (checkEpoch(reported.epoch(), questions.getFirst().answers().route)) {
+        } else if (checkEpoch(reported.epoch(), queries.getFirst().answers().route)) {
             accepted = reported;
         }
-        for (int index = 0; index < questions.size(); index++) {
-            Question question = questions.get(index);
+        for (int index = 0; index < queries.size(); index++) {
+            DigestQuery digestQuery = queries.get(index);
             Answer answer = accepted == null
                     ? Answer.FAILED
                     : convertToAnswer(accepted.holdings().get(index));
-            question.answers().recordAnswer(question.peerIndex(), answer, accepted != null && accepted.hasLease());
-            advanceEntry(question.entry());
+            digestQuery.answers().recordAnswer(digestQuery.peerIndex(), answer, accepted != null && accepted.hasLease());
+            advanceEntry(digestQuery.entry());
         }
         sendRequests();
         if (!isFinished() && routedEpoch != context.router.getEpoch()) {

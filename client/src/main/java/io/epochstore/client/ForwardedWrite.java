@@ -73,7 +73,7 @@ final class ForwardedWrite extends ClientOperation {
 
     private @Nullable Peer chooseForwarder(Route route) {
         for (int step = 0; step < ReplicaSet.SIZE; step++) {
-            int index = (Route.getHomeIndex(digest) + step) % ReplicaSet.SIZE;
+            int index = (Route.getPrimaryIndex(digest) + step) % ReplicaSet.SIZE;
             if (!route.isAvoided(index)) {
                 return route.getPeer(index);
             }

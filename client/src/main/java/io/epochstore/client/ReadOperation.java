@@ -83,7 +83,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     /** Returns the index of the node to ask next, or -1. */
     int findBestNode(ReplicaAnswers current) {
-        return ReplicaSelector.findNodeFromHome(current, trafficClass, preferredHolder, query.digest());
+        return ReplicaSelector.findNodeFromPrimary(current, trafficClass, preferredHolder, query.digest());
     }
 
     /** Called when a node answers "absent", at any epoch. */

@@ -161,7 +161,7 @@ final class ReplicaAnswers {
     }
 
     boolean isCoveredByAbsent() {
-        // A set whose members are all declared lost is covered by nobody, but "not found" still needs an answer.
+        // A set whose members are all declared lost has an empty cover, but "not found" still needs at least one answer.
         return countAnswers(Answer.ABSENT) > 0
                 && CoverRule.coversAllSets(route.getMap(), route.getAssignment(), this::hasAnsweredAbsent);
     }

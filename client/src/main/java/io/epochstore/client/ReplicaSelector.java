@@ -17,15 +17,15 @@ final class ReplicaSelector {
     private static final long NOT_PREFERRED_COST = 1L << 36;
     private static final long RANK_COST = 1L << 32;
 
-    /** A blob that is not hot leaves its home node once that has this many pending reads more than twice another's. */
-    private static final long AWAY_FROM_HOME_COST = 8;
+    /** A blob that is not hot leaves its primary replica once that has this many pending reads more than twice another's. */
+    private static final long NON_PRIMARY_COST = 8;
 
     private ReplicaSelector() {}
 
-    /** Favors the home node of {@code digest}, so that only one replica caches the blob. */
-    static int findNodeFromHome(
+    /** Favors the primary replica of {@code digest}, so that only one replica caches the blob. */
+    static int findNodeFromPrimary(
             ReplicaAnswers answers, TrafficClass trafficClass, @Nullable Peer preferredHolder, Digest digest) {
-        return findCheapestNode(answers, trafficClass, preferredHolder, Route.getHomeIndex(digest), true);
+        return findCheapestNode(answers, trafficClass, preferredHolder, Route.getPrimaryIndex(digest), true);
     }
 
     /** Favors no replica, so that the reads of a hot blob are spread over all of them. */
@@ -46,7 +46,7 @@ final class ReplicaSelector {
             TrafficClass trafficClass,
             @Nullable Peer preferredHolder,
             int startIndex,
-            boolean startsAtHome) {
+            boolean startsAtPrimary) {
         Route route = answers.route;
         int peerCount = route.getPeerCount();
         int bestIndex = -1;
@@ -59,7 +59,7 @@ final class ReplicaSelector {
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
                         + peer.getPendingReadCount()
-                        + (startsAtHome && step > 0 ? AWAY_FROM_HOME_COST + peer.getPendingReadCount() : 0);
+                        + (startsAtPrimary && step > 0 ? NON_PRIMARY_COST + peer.getPendingReadCount() : 0);
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestIndex = index;

@@ -65,7 +65,7 @@ final class WriteOperation extends ClientOperation {
     @Override
     void advance() {
         Route route = context.router.findRoute(digest);
-        // While a newer map is on its way, sending would only earn a refusal.
+        // Replicas reject a write with an outdated epoch, so it waits while a newer map is being fetched.
         if (route == null
                 || (!isSaved && !isOverdue() && (context.router.isMapBehind() || fixedEpoch > route.getEpoch()))) {
             awaitNewMap();
@@ -179,7 +179,7 @@ final class WriteOperation extends ClientOperation {
     private void advanceMember(Route route, Peer peer, long epoch) {
         ReplicaWrite replica = findReplica(peer);
         if (replica == null) {
-            if (peer.isBacklogFull() && (isSaved || canSpareMember(route, peer))) {
+            if (peer.isBacklogFull() && (isSaved || canSkipMember(route, peer))) {
                 return;
             }
             replica = new ReplicaWrite(this, peer);
@@ -200,7 +200,7 @@ final class WriteOperation extends ClientOperation {
     }
 
     /** Whether the two other members can be expected to save the blob. */
-    private boolean canSpareMember(Route route, Peer peer) {
+    private boolean canSkipMember(Route route, Peer peer) {
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             Peer other = route.getPeer(index);
             if (!other.equals(peer) && (!route.isLive(index) || other.isBacklogFull())) {
@@ -210,7 +210,7 @@ final class WriteOperation extends ClientOperation {
         return !hasFailedReplica && !isStalled() && !isWaiting();
     }
 
-    /** Ends a saved write, or one that may not be retried, once no member is worth waiting for. */
+    /** Ends a saved write, or one that may not be retried, once no writable member has an attempt in progress. */
     private void finishIfIdle(Route route, long epoch) {
         boolean isInProgress = false;
         for (ReplicaWrite replica : replicas) {

@@ -73,7 +73,7 @@ public interface BlobStore {
 
     /**
      * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.
-     * The append is ordered at this call. It succeeds once a copy is durable and listed in the digest log; an existing
+     * The append is ordered at this call. It succeeds once a copy is durable and in the digest log; an existing
      * copy is read, and is replaced unless it is intact.
      */
     void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback);
@@ -83,13 +83,13 @@ public interface BlobStore {
 
     /**
      * Runs {@code callback} once every append and commit that was ordered before this call has completed: it is durable and
-     * listed, or it has failed. Costs no disk access if there is none.
+     * indexed, or it has failed. Costs no disk access if there is none.
      */
     void awaitWrites(Runnable callback);
 
     /**
      * Returns up to {@code maxCount} entries after {@code cursor}, or from the beginning if the log lacks that position.
-     * Only durable and damaged copies are listed. A page without entries has the position at which it began.
+     * Only durable and damaged copies are indexed. A page without entries has the position at which it began.
      */
     LogPage readLog(int partition, LogPosition cursor, int maxCount);
 
@@ -133,7 +133,7 @@ public interface BlobStore {
     /** Takes the declarations of each map, in the step that adopts it, and so before any write of its epoch. */
     void applyLossDeclarations(List<LostDigest> lostDigests);
 
-    /** Returns whether the listed copy predates a declaration of its loss, and has not been found intact since. */
+    /** Returns whether the indexed copy predates a declaration of its loss, and has not been found intact since. */
     boolean isDeclaredLost(Digest digest);
 
     /**

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit. Writes queue up while one batch is on its way to the disk, and form the next. A copy is listed only once
+ * Group commit. Writes queue up while one batch is on its way to the disk, and form the next. A copy is indexed only once
  * it is durable, and in the order of the sequences, so a cursor never skips one.
  */
 final class CommitQueue {
@@ -51,7 +51,7 @@ final class CommitQueue {
         return !pendingWrites.isEmpty() && pendingWrites.containsKey(digest);
     }
 
-    /** Stores a new copy, which replaces any listed one, unless another is pending. */
+    /** Stores a new copy, which replaces any indexed one, unless another is pending. */
     void submitWrite(Write write, Consumer<WriteResult> callback) {
         WriteResult refusal = context.tasks().checkWritable();
         if (refusal != WriteResult.OK) {
@@ -202,7 +202,7 @@ final class CommitQueue {
             target.recordDurableCopy(copy);
         }
         if (write.source instanceof Write.Relocation(var _, Copy original)) {
-            if (!context.index().isListed(original)) {
+            if (!context.index().isIndexed(original)) {
                 return;
             }
             context.index().relocateCopy(copy);
@@ -213,7 +213,7 @@ final class CommitQueue {
                 replacedCopyConsumer.accept(replaced);
             }
         }
-        write.isListed = true;
+        write.isIndexed = true;
         target.segment.liveBytes += write.getRecordBytes();
     }
 

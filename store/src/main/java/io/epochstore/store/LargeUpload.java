@@ -106,7 +106,7 @@ final class LargeUpload implements BlobStore.Upload {
         budget.removeUpload(this);
         Write write = new Write(digest, size, new Write.StagedFile(fileName));
         commits.submitWrite(write, result -> {
-            if (!write.isListed) {
+            if (!write.isIndexed) {
                 deleteFileIfIdle();
             }
             callback.accept(result);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The copies to which a declaration of loss applies. It must apply only to copies written before its epoch, and a record has
- * no epoch. So it applies to the copy that is listed when the store first learns of it, until that is replaced or found intact.
+ * no epoch. So it applies to the copy that is indexed when the store first learns of it, until that is replaced or found intact.
  */
 final class LossDeclarations {
     private final BlobIndex index;

@@ -37,9 +37,9 @@ final class Recovery {
     /**
      * The recovered state.
      *
-     * @param unlistedFiles the large blobs that were released or replaced, and are still to be deleted
+     * @param unindexedFiles the large blobs that were released or replaced, and are still to be deleted
      */
-    record Result(BlobIndex index, SegmentTable segments, SpaceAccount space, List<Copy> unlistedFiles) {}
+    record Result(BlobIndex index, SegmentTable segments, SpaceAccount space, List<Copy> unindexedFiles) {}
 
     private final Disk disk;
     private final RecordFormat format;
@@ -112,11 +112,11 @@ final class Recovery {
             }
         }
         space.setFileSystemFreeBytes(disk.getFreeBytes());
-        List<Copy> unlistedFiles = blobFileNames.stream()
+        List<Copy> unindexedFiles = blobFileNames.stream()
                 .flatMap(name -> FileNames.parseBlob(name).stream())
-                .filter(copy -> !index.isListed(copy))
+                .filter(copy -> !index.isIndexed(copy))
                 .toList();
-        return new Result(index, segments, space, unlistedFiles);
+        return new Result(index, segments, space, unindexedFiles);
     }
 
     private void recoverSegment(Segment segment) throws IOException {

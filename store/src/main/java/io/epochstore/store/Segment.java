@@ -6,7 +6,7 @@ final class Segment {
     long sizeBytes;
     long holeBytes;
 
-    /** The bytes of the records that are listed, or whose removal the reclaimer has not yet seen to be durable. */
+    /** The bytes of the records that are indexed, or whose removal the reclaimer has not yet seen to be durable. */
     long liveBytes;
 
     /** Whether appends to it and the write of its summary have ended. */

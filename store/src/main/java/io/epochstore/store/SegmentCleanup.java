@@ -85,7 +85,7 @@ final class SegmentCleanup {
         int endIndex = Math.min(summary.getCopyCount(), startIndex + MAX_STEP_LOOKUPS);
         for (int index = startIndex; index < endIndex; index++) {
             Copy copy = summary.getCopy(index);
-            if (context.index().isListed(copy)) {
+            if (context.index().isIndexed(copy)) {
                 addGap(copy.offset());
                 liveCopies.add(copy);
             } else {
@@ -188,7 +188,7 @@ final class SegmentCleanup {
             RecordFormat.Content content = contents.get(index).orElse(null);
             if (content == null) {
                 context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
-            } else if (context.index().isListed(copy)) {
+            } else if (context.index().isIndexed(copy)) {
                 commits.submitRelocation(copy, content, results::add);
             }
         }

@@ -98,7 +98,7 @@ public final class SegmentStore implements BlobStore {
         duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
-        reclaimer.addRemovedCopies(recovered.unlistedFiles());
+        reclaimer.addRemovedCopies(recovered.unindexedFiles());
         uploadBudget = new UploadBudget(2 * options.maxQueuedBytes());
     }
 

@@ -29,7 +29,7 @@ record StoreContext(
      * meanwhile, which explains it.
      */
     boolean reportDamage(Copy copy, int chunkIndex, String cause) {
-        if (!index.isListed(copy)) {
+        if (!index.isIndexed(copy)) {
             return false;
         }
         if (!index.isDamaged(copy)) {

@@ -75,7 +75,7 @@ final class Verification {
      */
     @Nullable
     CopyState applyResult() {
-        if (!context.index().isListed(copy)) {
+        if (!context.index().isIndexed(copy)) {
             return null;
         }
         if (result == CopyState.DAMAGED) {

@@ -16,7 +16,7 @@ final class Write {
     /** A new blob for the active segment. */
     record Append(Payload content, long writeTimeMillis) implements Source {}
 
-    /** A listed blob that compaction moves to the active segment. */
+    /** An indexed blob that compaction moves to the active segment. */
     record Relocation(RecordFormat.Content content, Copy original) implements Source {}
 
     /** A large blob whose file is durable, and is committed by a rename. */
@@ -27,8 +27,8 @@ final class Write {
     final Source source;
     final List<Consumer<WriteResult>> callbacks = new ArrayList<>(1);
 
-    /** Whether this write, and not an earlier one of the same blob, made the listed copy. */
-    boolean isListed;
+    /** Whether this write, and not an earlier one of the same blob, made the indexed copy. */
+    boolean isIndexed;
 
     Write(Digest digest, long size, Source source) {
         this.digest = digest;

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * <p>Without damage: every acknowledged blob is readable at its original log position, a release is whole or absent, and
  * a cursor is behind durable blobs only. With damage, blobs may be lost, but recovery reports that, no read returns wrong bytes, no cursor
- * passes a blob that is not listed, and no old position hides a blob from a peer.
+ * passes a blob that is not indexed, and no old position hides a blob from a peer.
  */
 final class CrashModel {
     /** What the model knows of one partition. */
@@ -131,9 +131,9 @@ final class CrashModel {
     }
 
     private void recordPositions(int partitionId) {
-        List<Digest> listed = fixture.listLog(partitionId, LogPosition.START);
-        pulls.add(new Pull(partitionId, fixture.store.getLogEnd(partitionId), new HashSet<>(listed)));
-        passedByCursor.add(listed);
+        List<Digest> indexed = fixture.listLog(partitionId, LogPosition.START);
+        pulls.add(new Pull(partitionId, fixture.store.getLogEnd(partitionId), new HashSet<>(indexed)));
+        passedByCursor.add(indexed);
         fixture.store.setCursor(partitionId, 1, new LogPosition(1, passedByCursor.size()));
     }
 
@@ -234,23 +234,23 @@ final class CrashModel {
                     .isTrue();
         }
         for (int partitionId = 0; partitionId < partitions.size(); partitionId++) {
-            Set<Digest> listed = new HashSet<>(fixture.listLog(partitionId, LogPosition.START));
+            Set<Digest> indexed = new HashSet<>(fixture.listLog(partitionId, LogPosition.START));
             int cursor = (int) fixture.store.getCursor(partitionId, 1).sequence();
-            assertThat(cursor == 0 || listed.containsAll(passedByCursor.get(cursor - 1)))
-                    .as("the cursor of partition=%d passed only listed blobs", partitionId)
+            assertThat(cursor == 0 || indexed.containsAll(passedByCursor.get(cursor - 1)))
+                    .as("the cursor of partition=%d passed only indexed blobs", partitionId)
                     .isTrue();
-            checkPartition(partitions.get(partitionId), listed);
+            checkPartition(partitions.get(partitionId), indexed);
         }
     }
 
-    private void checkPartition(PartitionModel partition, Set<Digest> listed) {
+    private void checkPartition(PartitionModel partition, Set<Digest> indexed) {
         if (!isDamageAllowed) {
-            assertThat(listed.containsAll(partition.acknowledged.keySet()))
-                    .as("every acknowledged blob is listed")
+            assertThat(indexed.containsAll(partition.acknowledged.keySet()))
+                    .as("every acknowledged blob is indexed")
                     .isTrue();
-            boolean isReleaseWhole = partition.submittedAfterRelease.containsAll(listed);
+            boolean isReleaseWhole = partition.submittedAfterRelease.containsAll(indexed);
             boolean isReleaseAbsent =
-                    listed.containsAll(partition.released) && partition.submittedBeforeRelease.containsAll(listed);
+                    indexed.containsAll(partition.released) && partition.submittedBeforeRelease.containsAll(indexed);
             assertThat(partition.released.isEmpty() || isReleaseWhole || isReleaseAbsent)
                     .as("a release is whole, or absent with every later write")
                     .isTrue();
@@ -260,7 +260,7 @@ final class CrashModel {
         partition.forgetRelease();
         partition.acknowledged.clear();
         for (TestBlob blob : blobs) {
-            if (listed.contains(blob.digest())) {
+            if (indexed.contains(blob.digest())) {
                 assertThat(fixture.isReadable(blob) || isDamageAllowed).isTrue();
                 partition.acknowledged.put(blob.digest(), blob);
             }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write of a listed blob succeeds only if an intact copy is then on the disk. */
+/** A write of an indexed blob succeeds only if an intact copy is then on the disk. */
 final class DuplicateWriteTest {
     private static final int LARGE_SIZE = 2 * Limits.CHUNK_BYTES + 1;
 

@@ -15,12 +15,12 @@ final class LossDeclarationTest {
     private final TestBlob blob = fixture.storeBlob(100);
 
     @Test
-    void sparesCopyThatWasWrittenAgainUntilTheDeclarationIsRenewed() {
+    void retainsCopyThatWasWrittenAgainUntilTheDeclarationIsRenewed() {
         damageCopy();
         declareLoss(10);
         assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
 
-        assertSparedAfterPowerLoss();
+        assertRetainedAfterPowerLoss();
 
         declareLoss(11);
         assertThat(discardCopy()).isTrue();
@@ -28,36 +28,36 @@ final class LossDeclarationTest {
     }
 
     @Test
-    void sparesCopyThatWasAcknowledgedAgain() {
+    void retainsCopyThatWasAcknowledgedAgain() {
         declareLoss(10);
         assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
 
-        assertSparedAfterPowerLoss();
+        assertRetainedAfterPowerLoss();
     }
 
     @Test
-    void sparesCopyThatWasVerifiedSince() {
+    void retainsCopyThatWasVerifiedSince() {
         fixture.disk.failReadsOfBlob(blob.digest(), blob.content());
         declareLoss(10);
         fixture.runForSeconds(2);
         fixture.disk.clearReadFaults();
         assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DURABLE);
 
-        assertSparedAfterPowerLoss();
+        assertRetainedAfterPowerLoss();
     }
 
     @Test
-    void sparesCopyOfUnknownAge() throws IOException {
+    void retainsCopyOfUnknownAge() throws IOException {
         fixture.disk.deleteFile("checkpoint.0");
         fixture.disk.deleteFile("checkpoint.1");
         fixture.disk.syncDirectory();
         fixture.incarnation = 20;
 
-        assertSparedAfterPowerLoss();
+        assertRetainedAfterPowerLoss();
     }
 
     @Test
-    void sparesCopyWhoseReadErrorHasEnded() {
+    void retainsCopyWhoseReadErrorHasEnded() {
         fixture.disk.failReadsOfBlob(blob.digest(), blob.content());
         assertThat(fixture.readBlob(blob)).isEqualTo(ReadResult.Miss.DAMAGED);
         declareLoss(10);
@@ -78,7 +78,7 @@ final class LossDeclarationTest {
         assertThat(discardCopy()).isTrue();
     }
 
-    private void assertSparedAfterPowerLoss() {
+    private void assertRetainedAfterPowerLoss() {
         fixture.restartAfterPowerLoss();
         damageCopy();
         declareLoss(10);

@@ -91,14 +91,14 @@ class RepairControlTest extends SharedClusterTestBase {
                                     "new replica sets",
                                     TIMEOUT,
                                     () -> cluster.admin().getStatus().unsettledPartitions() > 0));
-            int partitionCount = countNamedPartitions("node-2");
+            int partitionCount = countAssignedPartitions("node-2");
             cancelOperation(
                     type,
                     "512KiB",
                     () -> Polling.waitUntil(
                             "a partition to leave node-2",
                             TIMEOUT,
-                            () -> countNamedPartitions("node-2") < partitionCount));
+                            () -> countAssignedPartitions("node-2") < partitionCount));
         }
     }
 
@@ -114,7 +114,7 @@ class RepairControlTest extends SharedClusterTestBase {
         setBudget("repair_node_rate", UNLIMITED_RATE);
         cluster.verifyRecovery();
         cluster.runOperation(OperationType.ADD, name);
-        assertThat(countNamedPartitions(name)).isPositive();
+        assertThat(countAssignedPartitions(name)).isPositive();
         cluster.runOperation(OperationType.RETIRE, name);
     }
 
@@ -128,7 +128,7 @@ class RepairControlTest extends SharedClusterTestBase {
         cluster.admin().updateSettings(Map.of("maintenance_timeout", "3s"));
         cluster.waitForHealthCheck("MAINTENANCE_EXPIRED");
         cluster.verifyRecovery();
-        assertThat(countNamedPartitions("node-3")).isZero();
+        assertThat(countAssignedPartitions("node-3")).isZero();
 
         cluster.admin().updateSettings(Map.of("maintenance_timeout", "1h"));
         cluster.startProcess("node-3");
@@ -170,7 +170,7 @@ class RepairControlTest extends SharedClusterTestBase {
     }
 
     private void cancelOperation(OperationType type, String nodeRate, Runnable waitForProgress) {
-        int partitionCount = countNamedPartitions("node-2");
+        int partitionCount = countAssignedPartitions("node-2");
         setBudget("repair_node_rate", nodeRate);
         OperationStatus operation = cluster.submitOperation(type, "node-2");
         waitForProgress.run();
@@ -182,7 +182,7 @@ class RepairControlTest extends SharedClusterTestBase {
         cluster.admin().waitUntil("node-2 to get its partitions back", TIMEOUT, () -> {
             ClusterMap map = cluster.observer().getCurrentMap();
             return map.assignments().stream().allMatch(Assignment::isSettled)
-                    && countNamedPartitions("node-2") >= partitionCount;
+                    && countAssignedPartitions("node-2") >= partitionCount;
         });
         cluster.verifyRecovery();
     }
@@ -199,11 +199,11 @@ class RepairControlTest extends SharedClusterTestBase {
                         .allMatch(node -> cluster.observer().getReportedEpoch(node.name()) >= map.epoch()));
     }
 
-    private int countNamedPartitions(String nodeName) {
+    private int countAssignedPartitions(String nodeName) {
         ClusterMap map = cluster.observer().getCurrentMap();
         int nodeId = Objects.requireNonNull(map.findNode(nodeName)).id();
         return (int) map.assignments().stream()
-                .filter(assignment -> assignment.namesNode(nodeId))
+                .filter(assignment -> assignment.isAssignedTo(nodeId))
                 .count();
     }
 

@@ -180,7 +180,7 @@ class DataApiTest {
     }
 
     @Test
-    void sparesUploadOfSavedBlob() throws IOException {
+    void skipsUploadOfSavedBlob() throws IOException {
         byte[] content = createContent(2_000_000);
         String head = "PUT /cas/%s HTTP/1.1\nContent-Length: %d\nExpect: 100-continue"
                 .formatted(Digest.compute(content), content.length);

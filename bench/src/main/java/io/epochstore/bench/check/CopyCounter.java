@@ -34,7 +34,7 @@ public final class CopyCounter {
     }
 
     /**
-     * Passes to {@code handler} those of {@code blobs} that fewer than 3 of the nodes named for their partition hold.
+     * Passes to {@code handler} those of {@code blobs} that fewer than 3 of the nodes assigned to their partition hold.
      *
      * @param blobs from 1 to {@link Limits#MAX_MESSAGE_DIGESTS} blobs
      */
@@ -43,7 +43,7 @@ public final class CopyCounter {
         for (int index = 0; index < blobs.size(); index++) {
             for (int nodeId : map.getAssignment(
                             map.getPartition(blobs.get(index).digest()))
-                    .listNamedNodeIds()) {
+                    .listAssignedNodeIds()) {
                 indexesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(index);
             }
         }

@@ -88,7 +88,7 @@ public final class FailurePolicy {
         ClusterMap mapAtWrite = maps.getMapAt(blob.ackNanos());
         int partition = map.getPartition(blob.digest());
         int writerIndex = BlobCatalog.getWriter(blob.blobId()) - 1;
-        for (int nodeId : map.getAssignment(partition).listNamedNodeIds()) {
+        for (int nodeId : map.getAssignment(partition).listAssignedNodeIds()) {
             String name = map.getNode(nodeId).name();
             boolean hasReceivedWrite =
                     mapAtWrite.getAssignment(partition).current().contains(nodeId)

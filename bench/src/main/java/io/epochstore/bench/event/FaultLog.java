@@ -46,7 +46,7 @@ public final class FaultLog {
     }
 
     /** Whether an active partition has the client instance and the process on different sides. */
-    public boolean isCutOff(int instanceIndex, String processName) {
+    public boolean isPartitioned(int instanceIndex, String processName) {
         for (Fault fault : faults) {
             if (fault.isActive() && fault.action() == Action.PARTITION && fault.separates(instanceIndex, processName)) {
                 return true;

@@ -58,7 +58,7 @@ public final class OperationRunner {
     /** Starts an operation that was intended to start at {@code startNanos}, and runs {@code onDone} when it has ended. */
     public void startOperation(Phase phase, long startNanos, long nowNanos, Runnable onDone) {
         recorder.recordOffer(startNanos, nowNanos);
-        Operation operation = new Operation(startNanos, nowNanos, onDone);
+        LoadOperation operation = new LoadOperation(startNanos, nowNanos, onDone);
         BlobChooser chooser = getChooser(phase);
         double value = random.nextDouble();
         if (value < phase.getFraction()) {
@@ -100,14 +100,14 @@ public final class OperationRunner {
         return chooser;
     }
 
-    private final class Operation {
+    private final class LoadOperation {
         private final long startNanos;
         private final long actualStartNanos;
         private final Runnable onDone;
         private OperationKind kind = OperationKind.GET;
         private long size;
 
-        Operation(long startNanos, long actualStartNanos, Runnable onDone) {
+        LoadOperation(long startNanos, long actualStartNanos, Runnable onDone) {
             this.startNanos = startNanos;
             this.actualStartNanos = actualStartNanos;
             this.onDone = onDone;

@@ -88,7 +88,7 @@ public final class Generator implements AutoCloseable {
     private List<NodeInfo> listGateways(int instanceIndex) {
         return observer.getMap().nodes().stream()
                 .filter(node -> node.state() != NodeState.PENDING && node.state() != NodeState.RETIRED)
-                .filter(node -> !faults.isCutOff(instanceIndex, node.name()))
+                .filter(node -> !faults.isPartitioned(instanceIndex, node.name()))
                 .filter(node -> node.isLive() || faults.isOnFarSide(instanceIndex))
                 .toList();
     }

@@ -35,7 +35,7 @@ final class MapFetcher {
     private long highestKnownEpoch = 1;
 
     private int pendingCount;
-    private int fruitlessCount;
+    private int unsuccessfulFetchCount;
     private long lastStartNanos;
     private @Nullable Failure lastFailure;
 
@@ -72,10 +72,10 @@ final class MapFetcher {
         long intervalNanos = pendingCount == 0 ? 0 : OVERDUE_NANOS << Math.min(pendingCount - 1, 5);
         if (!isBehind()) {
             intervalNanos = Math.max(intervalNanos, POLL_INTERVAL_NANOS);
-        } else if (fruitlessCount > 0) {
+        } else if (unsuccessfulFetchCount > 0) {
             intervalNanos = Math.max(intervalNanos, RETRY_INTERVAL_NANOS);
         }
-        // The magnitude, because lastStartNanos is arbitrary before the first request.
+        // Uses the absolute value, because lastStartNanos is arbitrary before the first request.
         return Math.abs(loop.readNanos() - lastStartNanos) >= intervalNanos;
     }
 
@@ -104,15 +104,15 @@ final class MapFetcher {
             lastFailure = failure;
         }
         if (response instanceof MapUpdate update && history.applyUpdate(update)) {
-            fruitlessCount = 0;
+            unsuccessfulFetchCount = 0;
             router.handleMapChange();
         } else {
-            fruitlessCount++;
+            unsuccessfulFetchCount++;
         }
         // Each seed gets one immediate attempt. After that, the ticks of waiting operations pace the attempts.
         if (isBehind()
                 && pendingCount == 0
-                && fruitlessCount < router.listSeeds().size()) {
+                && unsuccessfulFetchCount < router.listSeeds().size()) {
             askAnyNode();
         }
     }

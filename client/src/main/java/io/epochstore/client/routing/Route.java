@@ -28,7 +28,7 @@ public final class Route {
     Route(ClusterMap map, Assignment assignment, Function<NodeInfo, Peer> peerLookup) {
         this.map = map;
         this.assignment = assignment;
-        List<Integer> nodeIds = new ArrayList<>(assignment.listNamedNodeIds());
+        List<Integer> nodeIds = new ArrayList<>(assignment.listAssignedNodeIds());
         memberCount = nodeIds.size();
         nodeIds.addAll(assignment.formerHolderIds());
         peers = new Peer[nodeIds.size()];
@@ -59,7 +59,7 @@ public final class Route {
     }
 
     /** Returns the index of the current member at which all clients read {@code digest}, so that one node caches it. */
-    public static int getHomeIndex(Digest digest) {
+    public static int getPrimaryIndex(Digest digest) {
         return Math.floorMod(digest.word1(), ReplicaSet.SIZE);
     }
 

@@ -9,11 +9,11 @@ import java.util.Set;
  * The placement of one partition.
  *
  * @param previous the superseded sets that are not settled, oldest first
- * @param syncedEpochs an entry for each named node that has synced in its present incarnation
+ * @param syncedEpochs an entry for each assigned node that has synced in its present incarnation
  * @param deferredNodeIds the current members that are substitutes whose backfill is not ordered
  * @param settledEpoch the epoch of the last settle; a sync report for an older epoch is void (P7)
- * @param retainedEpochs for each named node, the highest synced epoch of its earlier incarnations with the same data (P5)
- * @param formerHolderIds the nodes that no set names, and that may still hold blobs of the partition
+ * @param retainedEpochs for each assigned node, the highest synced epoch of its earlier incarnations with the same data (P5)
+ * @param formerHolderIds the unassigned nodes that may still hold blobs of the partition
  */
 public record Assignment(
         ReplicaSet current,
@@ -67,7 +67,7 @@ public record Assignment(
     }
 
     /** Whether the current set or a previous set contains the node. */
-    public boolean namesNode(int nodeId) {
+    public boolean isAssignedTo(int nodeId) {
         if (current.contains(nodeId)) {
             return true;
         }
@@ -80,7 +80,7 @@ public record Assignment(
     }
 
     /** Returns the nodes of all sets: the current members first, and then the others from newest to oldest. */
-    public List<Integer> listNamedNodeIds() {
+    public List<Integer> listAssignedNodeIds() {
         if (previous.isEmpty()) {
             return current.listNodeIds();
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The immutable membership and placement of one epoch.
  *
- * @param nodes in ascending order of ID. A retired node is removed some time after no set names it.
+ * @param nodes in ascending order of ID. A retired node is removed some time after no set contains it.
  * @param assignments indexed by partition; empty until the first three nodes are added
  * @param lostDigests blobs that an operator has declared to have no intact copy
  * @param clusterVersion the committed version, which decides the commands, settings and formats in use
@@ -96,7 +96,7 @@ public record ClusterMap(
                 .orElse(null);
     }
 
-    /** Returns a node that is known to exist, such as one that a set names. */
+    /** Returns a node that is known to exist, such as one that a set contains. */
     public NodeInfo getNode(int nodeId) {
         NodeInfo node = findNode(nodeId);
         if (node == null) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The three nodes that take a partition's writes in the epochs {@code [startEpoch, endEpoch)}.
  *
- * <p>A set names each member in the incarnation that it had at {@code startEpoch}.
+ * <p>A set contains each member in the incarnation that it had at {@code startEpoch}.
  *
  * @param endEpoch 0 while the set is current
  * @param markBits one bit for each {@link Mark} and member, above bit 0, which only version 1 sets

@@ -30,7 +30,7 @@ public final class ReportRule {
      * accepted report makes an epoch.
      */
     public static boolean isReportRelevant(ClusterMap map, Assignment assignment, int nodeId, long reportEpoch) {
-        if (!assignment.namesNode(nodeId) || reportEpoch < assignment.settledEpoch()) {
+        if (!assignment.isAssignedTo(nodeId) || reportEpoch < assignment.settledEpoch()) {
             return false;
         }
         long syncedEpoch = assignment.getSyncedEpoch(nodeId);
@@ -39,8 +39,8 @@ public final class ReportRule {
                 return true;
             }
         }
-        for (int namedNodeId : assignment.listNamedNodeIds()) {
-            long requestEpoch = map.getNode(namedNodeId).stopRequestEpoch();
+        for (int assignedNodeId : assignment.listAssignedNodeIds()) {
+            long requestEpoch = map.getNode(assignedNodeId).stopRequestEpoch();
             if (syncedEpoch < requestEpoch && requestEpoch <= reportEpoch) {
                 return true;
             }

@@ -36,7 +36,7 @@ public sealed interface LedgerRequest extends Request {
     }
 
     /**
-     * Sent by a registered node to every member twice a second, and sooner when it has news. Answered by {@link
+     * Sent by a registered node to every member twice a second, and sooner when it has a change to report. Answered by {@link
      * Response.HeartbeatAck}.
      *
      * @param isDiskHealthy false while the disk is stalled or has failed
@@ -64,7 +64,7 @@ public sealed interface LedgerRequest extends Request {
             List<Integer> laggingPartitions)
             implements LedgerRequest {}
 
-    /** Whether the sender held blobs of {@code partition} at {@code epoch}, in which no set of it named the sender. */
+    /** Whether the sender held blobs of {@code partition} at {@code epoch}, in which it was not assigned to the sender. */
     record HolderReport(int partition, long epoch, boolean isHeld) {}
 
     /**

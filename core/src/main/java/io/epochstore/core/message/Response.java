@@ -47,7 +47,7 @@ public sealed interface Response {
     @Tag(5)
     record MemberResult(NestedValue payload) implements Response {}
 
-    /** The partitions of which the store {@code storeId} holds blobs, whether or not a map names the node in them. */
+    /** The partitions of which the store {@code storeId} holds blobs, whether or not a map assigns them to the node. */
     @Tag(6)
     record Inventory(long epoch, UUID storeId, List<Integer> partitions) implements Response {}
 

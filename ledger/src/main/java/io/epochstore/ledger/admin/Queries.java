@@ -146,7 +146,7 @@ final class Queries {
         return AdminJson.toDocument(Map.of("nodes", batch));
     }
 
-    /** Asks every node, not only those that a set names, since a former holder may not have released its copy. */
+    /** Asks every node, not only the assigned ones, since a former holder may not have released its copy. */
     ObjectNode locateBlob(HttpExchange exchange) throws IOException {
         Digest digest = parseDigest(exchange.getPathParameter("digest"));
         ClusterMap map = context.readState().map();
@@ -168,12 +168,12 @@ final class Queries {
             }
         }
         int partition = map.getPartition(digest);
-        List<String> named = map.listNames(map.getAssignment(partition).listNamedNodeIds());
+        List<String> assignedNames = map.listNames(map.getAssignment(partition).listAssignedNodeIds());
         return AdminJson.toDocument(new BlobLocation(
                 digest,
                 partition,
-                named.subList(0, ReplicaSet.SIZE),
-                named.subList(ReplicaSet.SIZE, named.size()),
+                assignedNames.subList(0, ReplicaSet.SIZE),
+                assignedNames.subList(ReplicaSet.SIZE, assignedNames.size()),
                 holders,
                 unknown));
     }

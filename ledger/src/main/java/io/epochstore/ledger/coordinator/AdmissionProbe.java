@@ -114,7 +114,7 @@ final class AdmissionProbe {
                 .collect(Collectors.toSet());
         Set<Integer> peerIds = new HashSet<>();
         for (int partition : SafetyCheck.listAffectedPartitions(ledger.getState(), nodeIds)) {
-            peerIds.addAll(map.getAssignment(partition).listNamedNodeIds());
+            peerIds.addAll(map.getAssignment(partition).listAssignedNodeIds());
         }
         return nodes.filter(node -> peerIds.contains(node.id())).toList();
     }

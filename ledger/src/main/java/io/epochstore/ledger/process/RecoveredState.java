@@ -84,7 +84,7 @@ final class RecoveredState {
                 findHomeIds(assignment), Collections.nCopies(ReplicaSet.SIZE, PartitionRecord.NO_NODE), gate);
     }
 
-    /** A member is its slot's home, unless it is a substitute without a backfill for a node that a previous set names. */
+    /** A member is its slot's home, unless it is a substitute without a backfill for a member of a previous set. */
     private static List<Integer> findHomeIds(Assignment assignment) {
         List<Integer> homeIds = new ArrayList<>(assignment.current().listNodeIds());
         for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {

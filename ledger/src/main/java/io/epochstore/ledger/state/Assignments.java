@@ -58,7 +58,7 @@ public final class Assignments {
                 old.formerHolderIds());
     }
 
-    /** Makes those of {@code holderIds} that no set names the former holders. */
+    /** Makes those of {@code holderIds} that are unassigned the former holders. */
     public static Assignment withFormerHolders(Assignment old, Stream<Integer> holderIds) {
         return new Assignment(
                 old.current(),
@@ -67,7 +67,7 @@ public final class Assignments {
                 old.deferredNodeIds(),
                 old.settledEpoch(),
                 old.retainedEpochs(),
-                holderIds.filter(id -> !old.namesNode(id)).distinct().toList());
+                holderIds.filter(id -> !old.isAssignedTo(id)).distinct().toList());
     }
 
     static Assignment withoutFormerHolders(Assignment old, Collection<Integer> nodeIds) {

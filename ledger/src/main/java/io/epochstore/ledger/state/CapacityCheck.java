@@ -119,7 +119,7 @@ final class CapacityCheck {
         long copyCount = IntStream.of(partitions)
                 .mapToObj(map::getAssignment)
                 .flatMap(assignment -> Stream.concat(
-                        assignment.listNamedNodeIds().stream().filter(id -> !assignment.isDeferred(id)),
+                        assignment.listAssignedNodeIds().stream().filter(id -> !assignment.isDeferred(id)),
                         assignment.formerHolderIds().stream()))
                 .filter(isMeasured)
                 .count();

@@ -36,7 +36,7 @@ public final class NodeFilter {
     }
 
     /** Whether the current set or a previous set contains one of the nodes. */
-    public boolean isNamedBy(Assignment assignment) {
+    public boolean isAssignedIn(Assignment assignment) {
         return intersectsSet(assignment.current())
                 || (!assignment.isSettled() && assignment.previous().stream().anyMatch(this::intersectsSet));
     }
@@ -45,10 +45,10 @@ public final class NodeFilter {
         return assignment.formerHolderIds().stream().anyMatch(nodeIds::get);
     }
 
-    /** Whether one of the nodes is named by a set of the partition, or is one of its homes. */
+    /** Whether one of the nodes is assigned to the partition, or is one of its homes. */
     public boolean isAssignedTo(LedgerState state, int partition) {
         List<Integer> homeIds = state.partitionRecords().get(partition).homeIds();
-        return isNamedBy(state.map().getAssignment(partition))
+        return isAssignedIn(state.map().getAssignment(partition))
                 || nodeIds.get(homeIds.get(0))
                 || nodeIds.get(homeIds.get(1))
                 || nodeIds.get(homeIds.get(2));

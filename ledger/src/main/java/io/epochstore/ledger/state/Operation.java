@@ -11,7 +11,7 @@ import java.util.List;
  * @param epoch the epoch after the decision
  * @param endTimeMillis 0 while the operation is active
  * @param blockers why it was refused or superseded
- * @param affectedPartitionCount the partitions that named its nodes; for a declared loss, those that may lose blobs
+ * @param affectedPartitionCount the partitions that were assigned to its nodes; for a declared loss, those that may lose blobs
  * @param isAwaitingFence whether it is a declared loss that has not taken effect yet; see {@link LossDeclaration}
  */
 public record Operation(

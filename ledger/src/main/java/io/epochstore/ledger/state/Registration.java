@@ -166,7 +166,7 @@ public final class Registration {
                 registeredIds.stream().filter(this::isReformatted).toList();
         draft.changeAssignments(registeredIds, (partition, assignment) -> {
             Assignment changed = Assignments.withoutFormerHolders(assignment, reformattedIds);
-            for (int nodeId : assignment.listNamedNodeIds()) {
+            for (int nodeId : assignment.listAssignedNodeIds()) {
                 if (registeredIds.contains(nodeId)) {
                     changed = withdrawClaims(changed, partition, nodeId);
                     // The new incarnation may let previous sets merge, even if nothing else changes.

@@ -88,7 +88,7 @@ final class RemovalAdmission {
             Assignment assignment = map.getAssignment(partition);
             IntPredicate isCounted = id -> filter.isCounted(id, partition);
             if (SafetyCheck.countHolders(assignment, isCounted) < SafetyCheck.MIN_LIVE_COPIES) {
-                List<String> names = assignment.listNamedNodeIds().stream()
+                List<String> names = assignment.listAssignedNodeIds().stream()
                         .filter(id -> !assignment.isDeferred(id))
                         .filter(id -> !(assignment.isFullHolder(id) && isCounted.test(id)))
                         .map(id -> map.getNode(id).name())

@@ -21,7 +21,7 @@ public final class ReportFilter {
                 : ReportRule.isUncoveredReportRelevant(map, assignment, nodeId, report.epoch());
     }
 
-    /** A report from before the last settle is void: a set may have named the node since. */
+    /** A report from before the last settle is void: the node may have been assigned since. */
     public static boolean isAcceptable(
             ClusterMap map, int nodeId, long incarnation, LedgerRequest.HolderReport report) {
         if (!isValid(map, nodeId, incarnation, report.partition(), report.epoch())) {
@@ -29,7 +29,7 @@ public final class ReportFilter {
         }
         Assignment assignment = map.getAssignment(report.partition());
         return map.getNode(nodeId).state() != NodeState.RETIRED
-                && !assignment.namesNode(nodeId)
+                && !assignment.isAssignedTo(nodeId)
                 && report.epoch() >= assignment.settledEpoch()
                 && report.isHeld() != assignment.formerHolderIds().contains(nodeId);
     }

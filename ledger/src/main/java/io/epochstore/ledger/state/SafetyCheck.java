@@ -63,7 +63,7 @@ public final class SafetyCheck {
     }
 
     /**
-     * Whether the partition permits the node to stop. It does if it neither names the node nor has it as a former holder.
+     * Whether the partition permits the node to stop. It does if the node is neither assigned nor a former holder.
      *
      * @param filter lets the caller exclude peers by their heartbeats
      */
@@ -71,7 +71,7 @@ public final class SafetyCheck {
         Assignment assignment = map.getAssignment(partition);
         NodeInfo node = map.getNode(nodeId);
         IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
-        if (assignment.namesNode(nodeId)) {
+        if (assignment.isAssignedTo(nodeId)) {
             return node.state().isMaintenance() && hasStopEvidence(assignment, node.stopRequestEpoch(), isCounted);
         }
         return !assignment.formerHolderIds().contains(nodeId)
@@ -98,7 +98,7 @@ public final class SafetyCheck {
     public static boolean permitsRetire(LedgerState state, int partition, int nodeId, HolderFilter filter) {
         ClusterMap map = state.map();
         Assignment assignment = map.getAssignment(partition);
-        if (assignment.namesNode(nodeId)
+        if (assignment.isAssignedTo(nodeId)
                 || state.partitionRecords().get(partition).homeIds().contains(nodeId)) {
             return false;
         }
@@ -119,7 +119,7 @@ public final class SafetyCheck {
         map.nodes().stream().filter(node -> node.state() != NodeState.ACTIVE).forEach(node -> safeIds.add(node.id()));
         for (int partition : state.partitionIndex().listCandidates(new NodeFilter(safeIds))) {
             Assignment assignment = map.getAssignment(partition);
-            Stream.concat(assignment.listNamedNodeIds().stream(), assignment.formerHolderIds().stream())
+            Stream.concat(assignment.listAssignedNodeIds().stream(), assignment.formerHolderIds().stream())
                     .filter(id -> safeIds.contains(id) && !permitsStop(map, partition, id, filter))
                     .forEach(safeIds::remove);
         }

@@ -86,17 +86,17 @@ final class Settling {
         if (!draft.isVersion1()) {
             settled = Assignments.withFormerHolders(
                     settled,
-                    Stream.concat(assignment.formerHolderIds().stream(), assignment.listNamedNodeIds().stream()));
+                    Stream.concat(assignment.formerHolderIds().stream(), assignment.listAssignedNodeIds().stream()));
         }
         // No later set ends as early as a retained epoch.
         List<SyncedEpoch> retainedEpochs =
-                settled.isSettled() ? List.of() : selectNamed(settled.retainedEpochs(), settled);
-        return Assignments.withSyncedEpochs(settled, selectNamed(settled.syncedEpochs(), settled), retainedEpochs);
+                settled.isSettled() ? List.of() : selectAssignedEntries(settled.retainedEpochs(), settled);
+        return Assignments.withSyncedEpochs(settled, selectAssignedEntries(settled.syncedEpochs(), settled), retainedEpochs);
     }
 
-    private static List<SyncedEpoch> selectNamed(List<SyncedEpoch> entries, Assignment assignment) {
+    private static List<SyncedEpoch> selectAssignedEntries(List<SyncedEpoch> entries, Assignment assignment) {
         return entries.stream()
-                .filter(entry -> assignment.namesNode(entry.nodeId()))
+                .filter(entry -> assignment.isAssignedTo(entry.nodeId()))
                 .toList();
     }
 

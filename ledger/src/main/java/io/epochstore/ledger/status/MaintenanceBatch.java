@@ -35,7 +35,7 @@ final class MaintenanceBatch {
         Map<Integer, List<Integer>> partitionsByNodeId = new HashMap<>();
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             Assignment assignment = map.getAssignment(partition);
-            for (List<Integer> nodeIds : List.of(assignment.listNamedNodeIds(), assignment.formerHolderIds())) {
+            for (List<Integer> nodeIds : List.of(assignment.listAssignedNodeIds(), assignment.formerHolderIds())) {
                 for (int nodeId : nodeIds) {
                     partitionsByNodeId
                             .computeIfAbsent(nodeId, _ -> new ArrayList<>())

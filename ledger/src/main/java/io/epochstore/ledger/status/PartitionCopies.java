@@ -20,7 +20,7 @@ final class PartitionCopies {
     private final int partition;
     private final Assignment assignment;
 
-    /** The serving nodes that a set names or that are former holders. */
+    /** The serving nodes that are assigned or are former holders. */
     private final List<ServingNode> holders = new ArrayList<>(ReplicaSet.SIZE);
 
     /** Whether some holder lists every blob, so that the others' blobs are subsets of its own. */
@@ -40,21 +40,21 @@ final class PartitionCopies {
         this.unavailableCount = unavailableCount;
         this.partition = partition;
         assignment = map.getAssignment(partition);
-        addHolders(assignment.listNamedNodeIds(), servingNodes);
-        long namedBlobCount = findMaximum(node -> node.getUsage().getBlobCount(partition));
-        long namedByteCount = findMaximum(node -> node.getUsage().getByteCount(partition));
+        addHolders(assignment.listAssignedNodeIds(), servingNodes);
+        long assignedBlobCount = findMaximum(node -> node.getUsage().getBlobCount(partition));
+        long assignedByteCount = findMaximum(node -> node.getUsage().getByteCount(partition));
         addHolders(assignment.formerHolderIds(), servingNodes);
 
         // Without a cover, absent nodes may hold more. With one, such blobs were never saved or are declared lost.
         boolean isCovered = CoverRule.coversAllSets(map, assignment, servingNodes::containsKey);
-        isBlobCountExact = countAssignedCopies(node -> isUpToDate(node, namedBlobCount)) > 0;
+        isBlobCountExact = countAssignedCopies(node -> isUpToDate(node, assignedBlobCount)) > 0;
         boolean isServedWhole = isCovered && isBlobCountExact;
-        blobCount = isServedWhole ? namedBlobCount : observation.partitionBlobCounts()[partition];
-        byteCount = isServedWhole ? namedByteCount : observation.partitionBytes()[partition];
+        blobCount = isServedWhole ? assignedBlobCount : observation.partitionBlobCounts()[partition];
+        byteCount = isServedWhole ? assignedByteCount : observation.partitionBytes()[partition];
 
         // Without a cover, a saved blob may be in no usage report and on no serving node.
         // A node that has left the current set pulls no more, so it can lack an unavailable blob and report no lag.
-        minCopies = isCovered && unavailableCount == 0 ? countCommonCopies(namedBlobCount) : 0;
+        minCopies = isCovered && unavailableCount == 0 ? countCommonCopies(assignedBlobCount) : 0;
     }
 
     /** Returns the number of live copies that every blob has, at most 3. */
@@ -92,9 +92,9 @@ final class PartitionCopies {
         }
     }
 
-    private int countCommonCopies(long namedBlobCount) {
+    private int countCommonCopies(long assignedBlobCount) {
         int copies = Math.min(
-                countAssignedCopies(node -> isUpToDate(node, namedBlobCount) && !node.isDamaged(partition)),
+                countAssignedCopies(node -> isUpToDate(node, assignedBlobCount) && !node.isDamaged(partition)),
                 countStoredCopies(findBaselineBlobCount()));
         // Members that have restarted are no full holders yet, but a cover holds every saved blob.
         boolean isReadable = !holders.isEmpty() && findMaximum(this::countHeldBlobs) == blobCount;
@@ -102,8 +102,8 @@ final class PartitionCopies {
     }
 
     /** Whether the node holds what the map expects of it. One that is not a full holder is expected to lag. */
-    private boolean isUpToDate(ServingNode node, long namedBlobCount) {
-        if (node.isFull() && node.getUsage().getBlobCount(partition) < namedBlobCount) {
+    private boolean isUpToDate(ServingNode node, long assignedBlobCount) {
+        if (node.isFull() && node.getUsage().getBlobCount(partition) < assignedBlobCount) {
             return false;
         }
         return !node.isLagging(partition)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endTimeMillis null while it is active
  * @param blockers why it is refused, blocked or superseded, or for what it waits while it is running
- * @param affectedPartitions the partitions that named its nodes; for a declared loss, those that may lose blobs
+ * @param affectedPartitions the partitions that were assigned to its nodes; for a declared loss, those that may lose blobs
  * @param bytesTotal the highest {@code bytesLeft} that this member has seen
  * @param bytesLeft an estimate, in whole partitions, of the data still to copy
  * @param bytesPerSecond the backfill rate of the whole cluster

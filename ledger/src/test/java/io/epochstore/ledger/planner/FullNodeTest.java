@@ -74,7 +74,7 @@ class FullNodeTest {
     private long countPartitions(String name) {
         int nodeId = fixture.getNode(name).id();
         return fixture.getMap().assignments().stream()
-                .filter(assignment -> assignment.namesNode(nodeId))
+                .filter(assignment -> assignment.isAssignedTo(nodeId))
                 .count();
     }
 }

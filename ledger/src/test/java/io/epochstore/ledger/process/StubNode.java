@@ -25,7 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** The ledger-facing side of a storage node: it registers, follows the map, sends heartbeats and answers questions. */
+/** The ledger-facing side of a storage node: it registers, follows the map, sends heartbeats and answers requests. */
 final class StubNode implements AutoCloseable {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -97,7 +97,7 @@ class OperationTest {
     }
 
     @Test
-    void retiresANodeOnlyWhenNoSetNamesIt() {
+    void retiresANodeOnlyWhenItIsUnassigned() {
         Operation operation = fixture.submitOperation(RETIRE, "node-1");
         fixture.applyPlan();
 

@@ -70,7 +70,7 @@ class ReplicaSetRulesTest {
     }
 
     @Test
-    void dropsReportsThatAreOutdatedUnnamedOrFromTheFuture() {
+    void dropsReportsThatAreOutdatedUnassignedOrFromTheFuture() {
         int nodeId = memberIds.get(0);
         long oldIncarnation = fixture.getMap().getNode(nodeId).incarnation();
         fixture.restartNode("node-" + nodeId);

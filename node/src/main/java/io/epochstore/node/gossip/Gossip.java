@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>Hearsay is enough to steer reads ({@link #isSuspected}). The ledger counts each report as independent evidence, so
  * {@link #listSuspectedNodeIds} has only the peers that this node has itself failed to reach.
  *
- * <p>In each period a node probes one peer, rechecks at most one suspect and, only while it has news, sends that to
+ * <p>In each period a node probes one peer, rechecks at most one suspect and, only while it has rumors, sends them to
  * {@value #FANOUT} peers. Its load therefore does not depend on the size of the cluster.
  */
 public final class Gossip implements Suspicion {
@@ -39,7 +39,7 @@ public final class Gossip implements Suspicion {
     private final DatagramTransport transport;
     private final PeerTable peers;
     private final Prober prober;
-    private final RumorQueue news = new RumorQueue();
+    private final RumorQueue rumorQueue = new RumorQueue();
     private BooleanSupplier isDiskHealthy = () -> true;
     private List<NodeInfo> members = List.of();
     private int clusterVersion;
@@ -105,11 +105,11 @@ public final class Gossip implements Suspicion {
         if (suspect != null) {
             prober.probePeer(suspect);
         }
-        spreadNews();
+        spreadRumors();
     }
 
-    private void spreadNews() {
-        if (!news.isEmpty()) {
+    private void spreadRumors() {
+        if (!rumorQueue.isEmpty()) {
             peers.selectRandomPeers(FANOUT, null).forEach(peer -> sendDatagram(peer, new Datagram.RumorsOnly(), peer));
         }
     }
@@ -150,7 +150,7 @@ public final class Gossip implements Suspicion {
             ownGeneration = rumor.generation();
             if (!rumor.witnessIds().isEmpty()) {
                 ownGeneration++;
-                news.addNews(ownId);
+                rumorQueue.addRumor(ownId);
                 prober.adjustHealthMultiplier(1);
             }
         }
@@ -158,7 +158,7 @@ public final class Gossip implements Suspicion {
 
     private void mergeRumor(Peer subject, long generation, List<Integer> witnessIds) {
         if (peers.mergeRumor(subject, generation, witnessIds)) {
-            news.addNews(subject.getId());
+            rumorQueue.addRumor(subject.getId());
         }
     }
 
@@ -168,8 +168,8 @@ public final class Gossip implements Suspicion {
         if (recipient.isSuspected()) {
             rumors.add(recipient.toRumor());
         } else {
-            // News about this node needs no rumor, since the header has its generation.
-            for (int nodeId : news.takeNodeIds(Datagram.MAX_RUMOR_COUNT - 1, peers.getPeerCount())) {
+            // A change of this node needs no rumor, since the header has its generation.
+            for (int nodeId : rumorQueue.takeNodeIds(Datagram.MAX_RUMOR_COUNT - 1, peers.getPeerCount())) {
                 Peer peer = peers.findPeer(nodeId);
                 if (peer != null) {
                     rumors.add(peer.toRumor());
@@ -197,7 +197,7 @@ public final class Gossip implements Suspicion {
                 mergeRumor(peer, generation, List.of(ownId));
                 peer.isWitnessed = true;
                 if (!wasSuspected) {
-                    spreadNews();
+                    spreadRumors();
                 }
             }
         }

@@ -85,7 +85,7 @@ final class PeerTable {
                 .toList();
     }
 
-    /** Merges what is said about {@code peer}, and returns whether that was news. */
+    /** Merges what is said about {@code peer}, and returns whether its state changed. */
     boolean mergeRumor(Peer peer, long generation, List<Integer> witnessIds) {
         if (generation < peer.generation) {
             return false;

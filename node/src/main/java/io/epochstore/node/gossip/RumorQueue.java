@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The nodes whose state is news, each with the number of times that it has been sent. */
+/** The nodes whose state has recently changed, each with the number of times that it has been sent. */
 final class RumorQueue {
     /** With this many transmissions per decimal digit of the cluster size, a rumor almost surely reaches every node. */
     private static final int TRANSMISSION_FACTOR = 4;
@@ -13,7 +13,7 @@ final class RumorQueue {
     /** Ordered by the next transmission: a new entry goes first, and a sent one last. */
     private final LinkedHashMap<Integer, Integer> sendCountsByNodeId = new LinkedHashMap<>();
 
-    void addNews(int nodeId) {
+    void addRumor(int nodeId) {
         sendCountsByNodeId.putFirst(nodeId, 0);
     }
 

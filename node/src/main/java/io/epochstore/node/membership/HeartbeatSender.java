@@ -56,7 +56,7 @@ public final class HeartbeatSender {
     }
 
     /**
-     * Sends a heartbeat before the periodic one, and periodic ones after it. An epoch gives every node news at once, so
+     * Sends a heartbeat before the periodic one, and periodic ones after it. An epoch triggers one on every node at once, so
      * the delay grows with the cluster. Otherwise the heartbeats would compete with the delivery of that epoch.
      */
     public void sendSoon() {
@@ -112,7 +112,7 @@ public final class HeartbeatSender {
 
     private void handleResponse(Endpoint member, long sentEpoch, Response response) {
         if (!(response instanceof HeartbeatAck ack)) {
-            // Finds out whether the node is cut off, or the members have changed, before a write needs to know.
+            // Detects an unreachable majority or changed members before a write depends on the result.
             majorityCheck.refresh();
             mapWatcher.avoidMember(member);
             return;

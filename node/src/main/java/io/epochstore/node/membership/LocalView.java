@@ -113,8 +113,8 @@ public final class LocalView {
     }
 
     /** Whether the node is registered and in any set of {@code partition}. */
-    public boolean isNamedBy(int partition) {
-        return hasPlacement() && getMap().getAssignment(partition).namesNode(nodeId);
+    public boolean isAssignedTo(int partition) {
+        return hasPlacement() && getMap().getAssignment(partition).isAssignedTo(nodeId);
     }
 
     public long getSetting(Setting setting) {

@@ -56,7 +56,7 @@ public final class MajorityCheck {
     private long spacingNanos;
     private boolean isSendScheduled;
     private boolean isExpiryScheduled;
-    private boolean isCutOff;
+    private boolean isMajorityUnreachable;
 
     private ProbeMajority probe = new ProbeMajority(0);
     private long minWriteEpoch;
@@ -72,9 +72,9 @@ public final class MajorityCheck {
         this.nextSendNanos = context.loop().readNanos();
     }
 
-    /** Whether the latest check failed. A node that is cut off stores nothing, and keeps probing. */
-    public boolean isCutOff() {
-        return isCutOff;
+    /** Whether the latest check failed. The node then stores nothing, and keeps probing. */
+    public boolean isMajorityUnreachable() {
+        return isMajorityUnreachable;
     }
 
     public Response.Failure createFailure() {
@@ -88,7 +88,7 @@ public final class MajorityCheck {
     }
 
     public void awaitMajority(long arrivalNanos, Callback callback) {
-        if (isCutOff || writeWaiters.size() >= MAX_WAITERS) {
+        if (isMajorityUnreachable || writeWaiters.size() >= MAX_WAITERS) {
             callback.complete(false);
         } else {
             unprobedWriteCount++;
@@ -107,7 +107,7 @@ public final class MajorityCheck {
     }
 
     private void startRead(EpochReads reads, LongConsumer callback) {
-        if (isCutOff || reads.getCount() >= MAX_WAITERS) {
+        if (isMajorityUnreachable || reads.getCount() >= MAX_WAITERS) {
             callback.accept(0);
         } else {
             reads.addRead(requestProbe(), context.loop().readNanos(), callback);
@@ -115,7 +115,7 @@ public final class MajorityCheck {
         }
     }
 
-    /** Starts a check unless one is in progress, to learn the membership and whether the node is cut off. */
+    /** Starts a check unless one is in progress, to learn the membership and whether a majority is reachable. */
     public void refresh() {
         if (writeWaiters.isEmpty()) {
             writeWaiters.addLast(new WriteWaiter(requestProbe(), context.loop().readNanos(), hasMajority -> {}));
@@ -161,7 +161,7 @@ public final class MajorityCheck {
             return;
         }
         long sequence = lastSequence + 1;
-        List<Endpoint> endpoints = isCutOff ? directory.listMembersAndSeeds() : directory.listMembers();
+        List<Endpoint> endpoints = isMajorityUnreachable ? directory.listMembersAndSeeds() : directory.listMembers();
         nextMemberIndex++;
         for (int offset = 0; offset < endpoints.size(); offset++) {
             Endpoint endpoint = endpoints.get(Math.floorMod(nextMemberIndex + offset, endpoints.size()));
@@ -169,7 +169,7 @@ public final class MajorityCheck {
             if (member.isBusy || member.sentSequence >= requiredSequence) {
                 continue;
             }
-            if (!isCutOff && members.isMajority(probed -> probed.sentSequence == sequence)) {
+            if (!isMajorityUnreachable && members.isMajority(probed -> probed.sentSequence == sequence)) {
                 scheduleSend(); // Asks the other members if these have not answered by then.
                 return;
             }
@@ -239,7 +239,7 @@ public final class MajorityCheck {
             }
             confirmedSequence = waiter.sequence;
             writeWaiters.removeFirst();
-            setCutOff(false);
+            setMajorityUnreachable(false);
             waiter.callback.complete(true);
         }
     }
@@ -254,10 +254,10 @@ public final class MajorityCheck {
         clientReads.expireReads(oldestNanos);
         backgroundReads.expireReads(oldestNanos);
         while (!writeWaiters.isEmpty() && writeWaiters.getFirst().arrivalNanos - oldestNanos < 0) {
-            setCutOff(true);
+            setMajorityUnreachable(true);
             writeWaiters.removeFirst().callback.complete(false);
         }
-        if (isCutOff) {
+        if (isMajorityUnreachable) {
             refresh();
         }
         if (hasWaiters()) {
@@ -265,11 +265,11 @@ public final class MajorityCheck {
         }
     }
 
-    private void setCutOff(boolean newIsCutOff) {
-        if (newIsCutOff != isCutOff) {
-            isCutOff = newIsCutOff;
+    private void setMajorityUnreachable(boolean isUnreachable) {
+        if (isUnreachable != isMajorityUnreachable) {
+            isMajorityUnreachable = isUnreachable;
             LOG.info(
-                    newIsCutOff
+                    isUnreachable
                             ? "cannot reach the ledger's majority; refusing writes"
                             : "reached the ledger's majority");
         }

@@ -34,7 +34,7 @@ public final class MapAnnouncer {
 
     private void announceMap() {
         ClusterMap map = context.view().findMap();
-        if (map == null || !majorityCheck.isCutOff()) {
+        if (map == null || !majorityCheck.isMajorityUnreachable()) {
             return;
         }
         List<Endpoint> peers = map.listEndpoints().stream()

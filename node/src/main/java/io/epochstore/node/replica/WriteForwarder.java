@@ -84,7 +84,7 @@ public final class WriteForwarder {
                     responder.accept(new Response.Saved(epoch, presentCount == storedCount));
                 }
             } else if (failure == null && response instanceof Response.Failure refusal) {
-                // The client would hold another member's transport error against this node.
+                // The client would attribute another member's transport error to this node.
                 failure =
                         refusal.epoch() > 0 ? refusal : new Response.Failure(ErrorCode.UNAVAILABLE, refusal.message());
             }

@@ -100,7 +100,7 @@ public final class WriteHandler {
     }
 
     /**
-     * Appends nothing, so the epoch is not checked again: the copy was listed when the commit was admitted, which is all
+     * Appends nothing, so the epoch is not checked again: the copy was indexed when the commit was admitted, which is all
      * that the fence needs. A second check would refuse every verification that lasts longer than an epoch.
      */
     private void commitStoredCopy(Commit request, CopyState state, Consumer<Response> responder) {
@@ -122,7 +122,7 @@ public final class WriteHandler {
     }
 
     public void handleStageChunk(StageChunk request, Consumer<Response> responder) {
-        if (majorityCheck.isCutOff()) {
+        if (majorityCheck.isMajorityUnreachable()) {
             responder.accept(majorityCheck.createFailure());
         } else if (!context.view().isRegistered()) {
             responder.accept(context.view().createLagFailure(0));
@@ -153,7 +153,7 @@ public final class WriteHandler {
                     ErrorCode.STALE_EPOCH,
                     "the write has epoch=" + epoch + ", and the replica is at epoch=" + view.getReportedEpoch());
         }
-        if (majorityCheck.isCutOff()) {
+        if (majorityCheck.isMajorityUnreachable()) {
             return majorityCheck.createFailure();
         }
         if (!view.isAtLeast(epoch)) {

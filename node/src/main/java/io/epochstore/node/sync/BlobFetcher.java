@@ -90,7 +90,7 @@ final class BlobFetcher {
     /**
      * Tries to store {@code entries} of one partition, and runs {@code callback} when no write of them is pending.
      *
-     * @param firstSource the source to ask before the partition's named nodes and former holders, if any
+     * @param firstSource the source to ask before the partition's assigned nodes and former holders, if any
      * @param isRepair whether the bytes count as moved, as opposed to third copies of new writes
      */
     void fetchBlobs(
@@ -192,7 +192,7 @@ final class BlobFetcher {
 
         private void tryNextSource() {
             List<LogPage.Entry> lacking = listLacking(entries);
-            if (lacking.isEmpty() || !context.view().isNamedBy(partition)) {
+            if (lacking.isEmpty() || !context.view().isAssignedTo(partition)) {
                 finish();
                 return;
             }
@@ -209,7 +209,7 @@ final class BlobFetcher {
                     tryNextSource();
                 } else {
                     lacking.forEach(entry -> unavailableBlobs.clearFailure(entry.digest()));
-                    finish(); // The local disk is the obstacle, so another source would not help.
+                    finish(); // The local write failed, so another source would not help.
                 }
             };
             if (byteCount > Limits.CHUNK_BYTES) {

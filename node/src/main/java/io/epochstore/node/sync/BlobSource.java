@@ -21,7 +21,7 @@ record BlobSource(int nodeId, Endpoint endpoint) {
     /** Returns the nodes that the sets of {@code partition} name, and then its former holders. */
     static List<BlobSource> listHolders(ClusterMap map, int partition) {
         Assignment assignment = map.getAssignment(partition);
-        return Stream.concat(assignment.listNamedNodeIds().stream(), assignment.formerHolderIds().stream())
+        return Stream.concat(assignment.listAssignedNodeIds().stream(), assignment.formerHolderIds().stream())
                 .map(nodeId -> new BlobSource(nodeId, map.getNode(nodeId).endpoint()))
                 .toList();
     }

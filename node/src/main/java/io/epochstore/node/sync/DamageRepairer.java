@@ -53,8 +53,8 @@ final class DamageRepairer {
                         .add(copy);
             }
             copiesByPartition.forEach((partition, copies) -> {
-                // An unnamed node fetches nothing. A named one discards a copy only once no source has the blob.
-                if (!context.view().isNamedBy(partition)) {
+                // An unassigned node fetches nothing. An assigned one discards a copy only once no source has the blob.
+                if (!context.view().isAssignedTo(partition)) {
                     copies.removeIf(copy -> unavailableBlobs.discardIfDeclaredLost(copy.digest()));
                 }
                 countdown.increment();

@@ -14,17 +14,17 @@ final class HolderReporter {
     private static final int MAX_REPORTS = 4096;
 
     private final NodeContext context;
-    private final NamedPartitions namedPartitions;
+    private final AssignedPartitions assignedPartitions;
 
-    /** The newest epoch such that every write accepted before its adoption is listed or has failed. */
+    /** The newest epoch such that every write accepted before its adoption is indexed or has failed. */
     private long fenceEpoch;
 
     /** Null after a change of the map or the store. */
     private @Nullable List<HolderReport> reports;
 
-    HolderReporter(NodeContext context, NamedPartitions namedPartitions) {
+    HolderReporter(NodeContext context, AssignedPartitions assignedPartitions) {
         this.context = context;
-        this.namedPartitions = namedPartitions;
+        this.assignedPartitions = assignedPartitions;
         context.view().addListener(map -> {
             invalidateReports();
             context.store().awaitWrites(() -> {
@@ -52,11 +52,11 @@ final class HolderReporter {
     private List<HolderReport> computeReports(ClusterMap map) {
         var heldPartitions = new BitSet();
         for (PartitionUsage usage : context.store().listPartitionUsage()) {
-            if (usage.blobCount() > 0 && !context.view().isNamedBy(usage.partition())) {
+            if (usage.blobCount() > 0 && !context.view().isAssignedTo(usage.partition())) {
                 heldPartitions.set(usage.partition());
             }
         }
-        BitSet differences = namedPartitions.copyFormerPartitions();
+        BitSet differences = assignedPartitions.copyFormerPartitions();
         differences.xor(heldPartitions);
         // Before the fence, a partition that looks empty may have a pending write.
         boolean isFenced = fenceEpoch >= map.epoch();

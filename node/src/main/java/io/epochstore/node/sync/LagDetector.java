@@ -35,7 +35,7 @@ final class LagDetector {
     void recordFailedPull(int peerId) {
         long nowNanos = context.loop().readNanos();
         Outage outage = outagesByPeer.get(peerId);
-        // The time in which a peer is known to be absent says nothing about this node.
+        // The time during which a peer is known to be unavailable does not count as this node's lag.
         long firstFailureNanos =
                 outage != null && PeerHealth.isResponsive(context, peerId) ? outage.firstFailureNanos() : nowNanos;
         outagesByPeer.put(peerId, new Outage(firstFailureNanos, nowNanos));

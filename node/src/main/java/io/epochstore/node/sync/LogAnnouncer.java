@@ -24,15 +24,15 @@ final class LogAnnouncer {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext context;
-    private final NamedPartitions namedPartitions;
+    private final AssignedPartitions assignedPartitions;
     private Map<Integer, LogPosition> announcedEnds = new HashMap<>();
 
     /** The partitions to announce, by peer. A peer has an entry while a message to it is scheduled or in flight. */
     private final Map<Integer, Set<Integer>> pendingByPeer = new HashMap<>();
 
-    LogAnnouncer(NodeContext context, NamedPartitions namedPartitions) {
+    LogAnnouncer(NodeContext context, AssignedPartitions assignedPartitions) {
         this.context = context;
-        this.namedPartitions = namedPartitions;
+        this.assignedPartitions = assignedPartitions;
     }
 
     void start() {
@@ -41,7 +41,7 @@ final class LogAnnouncer {
 
     private void findGrownLogs() {
         Map<Integer, LogPosition> ends = new HashMap<>();
-        namedPartitions.forEach(partition -> {
+        assignedPartitions.forEach(partition -> {
             LogPosition end = context.store().getLogEnd(partition);
             ends.put(partition, end);
             if (!end.equals(announcedEnds.getOrDefault(partition, LogPosition.START))) {
@@ -78,7 +78,7 @@ final class LogAnnouncer {
     private void sendAnnouncement(int peerId) {
         Set<Integer> pending = Objects.requireNonNull(pendingByPeer.get(peerId));
         LocalView view = context.view();
-        // A node that joins a set, or sees a member register again, pulls without being told.
+        // A node that joins a set, or sees a member register again, pulls without waiting for an announcement.
         pending.removeIf(partition -> !view.hasPlacement()
                 || !view.getMap().getAssignment(partition).current().contains(peerId));
         if (pending.isEmpty()) {

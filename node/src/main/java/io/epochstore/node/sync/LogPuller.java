@@ -51,7 +51,7 @@ final class LogPuller {
     }
 
     private final NodeContext context;
-    private final NamedPartitions namedPartitions;
+    private final AssignedPartitions assignedPartitions;
     private final BlobFetcher fetcher;
     private final LagDetector lagDetector;
     private final Runnable reportListener;
@@ -63,12 +63,12 @@ final class LogPuller {
 
     LogPuller(
             NodeContext context,
-            NamedPartitions namedPartitions,
+            AssignedPartitions assignedPartitions,
             BlobFetcher fetcher,
             LagDetector lagDetector,
             Runnable reportListener) {
         this.context = context;
-        this.namedPartitions = namedPartitions;
+        this.assignedPartitions = assignedPartitions;
         this.fetcher = fetcher;
         this.lagDetector = lagDetector;
         this.reportListener = reportListener;
@@ -137,7 +137,7 @@ final class LogPuller {
         }
         incarnation = newIncarnation;
         List<PartitionSync> changed = new ArrayList<>();
-        namedPartitions.forEach(partition -> {
+        assignedPartitions.forEach(partition -> {
             if (view.isCurrentMember(partition)) {
                 boolean isNew = !partitions.containsKey(partition);
                 PartitionSync sync = partitions.computeIfAbsent(

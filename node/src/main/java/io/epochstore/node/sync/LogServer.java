@@ -35,20 +35,20 @@ final class LogServer {
     private record Follower(int partition, int nodeId) {}
 
     private final NodeContext context;
-    private final NamedPartitions namedPartitions;
+    private final AssignedPartitions assignedPartitions;
 
     /** For each substitute, the end of the log when this node learned of the swap. */
     private Map<Follower, LogPosition> tailStarts = new HashMap<>();
 
-    LogServer(NodeContext context, NamedPartitions namedPartitions) {
+    LogServer(NodeContext context, AssignedPartitions assignedPartitions) {
         this.context = context;
-        this.namedPartitions = namedPartitions;
+        this.assignedPartitions = assignedPartitions;
         context.view().addListener(this::recordTailStarts);
     }
 
     private void recordTailStarts(ClusterMap map) {
         Map<Follower, LogPosition> newStarts = new HashMap<>();
-        namedPartitions.forEach(partition -> {
+        assignedPartitions.forEach(partition -> {
             Assignment assignment = map.getAssignment(partition);
             // The log of a node that is being backfilled grows by old blobs, which a substitute must not follow.
             if (assignment.isFullHolder(context.view().getSelf().id())) {
@@ -72,7 +72,7 @@ final class LogServer {
             }
             long fenceEpoch = view.getReportedEpoch();
             long incarnation = view.getSelf().incarnation();
-            // The fence: no write of an older epoch is accepted from now on, and those accepted so far get listed.
+            // The fence: no write of an older epoch is accepted from now on, and those accepted so far get indexed.
             context.store().awaitWrites(() -> responder.accept(readPages(request, fenceEpoch, incarnation)));
         });
     }

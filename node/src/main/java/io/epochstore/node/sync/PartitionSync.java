@@ -115,16 +115,16 @@ final class PartitionSync {
     }
 
     /**
-     * Returns the named nodes in any health, since a {@code FAILED} one may answer. If those that are {@code UP} give no
+     * Returns the assigned nodes in any health, since a {@code FAILED} one may answer. If those that are {@code UP} give no
      * cover, the former holders follow: they may have the only reachable copies.
      */
     private static List<NodeInfo> listSourceNodes(ClusterMap map, Assignment assignment) {
         boolean hasCover = CoverRule.coversPreviousSets(
                 map,
                 assignment,
-                nodeId -> assignment.namesNode(nodeId) && map.getNode(nodeId).health() == NodeHealth.UP);
+                nodeId -> assignment.isAssignedTo(nodeId) && map.getNode(nodeId).health() == NodeHealth.UP);
         return Stream.concat(
-                        assignment.listNamedNodeIds().stream(),
+                        assignment.listAssignedNodeIds().stream(),
                         hasCover ? Stream.empty() : assignment.formerHolderIds().stream())
                 .map(map::getNode)
                 .toList();
@@ -152,7 +152,7 @@ final class PartitionSync {
     }
 
     /**
-     * Records that this node holds everything that {@code sourceId}, which may be this node, had listed behind the fence
+     * Records that this node holds everything that {@code sourceId}, which may be this node, had indexed behind the fence
      * of {@code fenceEpoch}. Returns whether that completes the round.
      */
     boolean recordEvidence(ClusterMap map, int sourceId, long sourceIncarnation, long fenceEpoch) {
@@ -211,7 +211,7 @@ final class PartitionSync {
 
     /** Whether the cursor into the log of {@code nodeId} is still of use. */
     boolean needsCursor(int nodeId) {
-        return assignment.namesNode(nodeId) || sources.containsKey(nodeId);
+        return assignment.isAssignedTo(nodeId) || sources.containsKey(nodeId);
     }
 
     int getLiveCopies() {

@@ -77,7 +77,7 @@ final class Releaser implements ReleaseCheck.Owner {
             if (isReleasable(usage.partition()) && !checks.containsKey(usage.partition())) {
                 var check = new ReleaseCheck(context, this, usage.partition());
                 checks.put(check.partition, check);
-                // No write is accepted for an unnamed partition, so after this barrier its log is final.
+                // No write is accepted for an unassigned partition, so after this barrier its log is final.
                 context.store().awaitWrites(check::start);
             }
         }
@@ -92,7 +92,7 @@ final class Releaser implements ReleaseCheck.Owner {
         if (retiredEndpoint != null) {
             return view.getMap().hasPlacement();
         }
-        if (!view.hasPlacement() || view.isNamedBy(partition)) {
+        if (!view.hasPlacement() || view.isAssignedTo(partition)) {
             return false;
         }
         NodeInfo self = view.getSelf();

@@ -6,7 +6,7 @@ import io.epochstore.store.index.CopyState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this node has fallen behind one peer's log of one partition. Under load some listed blob is always on its way, so
+ * Whether this node has fallen behind one peer's log of one partition. Under load some blob of that log is always in transit, so
  * the lag begins only when one particular blob misses its deadline. It ends when a pass reaches the end of the log with no
  * failed fetch.
  */

@@ -37,8 +37,8 @@ public final class SyncService {
      */
     public SyncService(NodeContext context, Predicate<Digest> isReceiving, Runnable reportListener) {
         this.context = context;
-        var namedPartitions = new NamedPartitions();
-        context.view().addListener(map -> namedPartitions.update(context.view()));
+        var assignedPartitions = new AssignedPartitions();
+        context.view().addListener(map -> assignedPartitions.update(context.view()));
         fetchThrottle = new RepairThrottle(context.loop(), context.view());
         urgentVerificationThrottle = RepairThrottle.createUrgent(context.loop(), context.view());
         backgroundVerificationThrottle = RepairThrottle.createBackground(context.loop(), context.view());
@@ -47,12 +47,12 @@ public final class SyncService {
 
         unavailableBlobs = new UnavailableBlobs(context);
         fetcher = new BlobFetcher(context, fetchThrottle, urgentVerifier, unavailableBlobs, isReceiving);
-        logServer = new LogServer(context, namedPartitions);
-        announcer = new LogAnnouncer(context, namedPartitions);
+        logServer = new LogServer(context, assignedPartitions);
+        announcer = new LogAnnouncer(context, assignedPartitions);
         lagDetector = new LagDetector(context, isReceiving);
-        puller = new LogPuller(context, namedPartitions, fetcher, lagDetector, reportListener);
+        puller = new LogPuller(context, assignedPartitions, fetcher, lagDetector, reportListener);
 
-        holderReporter = new HolderReporter(context, namedPartitions);
+        holderReporter = new HolderReporter(context, assignedPartitions);
         releaser = new Releaser(context, holderReporter::invalidateReports);
         confirmer = new ReleaseConfirmer(context, fetcher, urgentVerifier, backgroundVerifier);
         unavailableBlobs.addDiscardListener(puller::restartPartition);

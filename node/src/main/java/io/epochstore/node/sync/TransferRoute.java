@@ -17,9 +17,9 @@ record TransferRoute(
         BlobFetcher.Observer observer) {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Whether fetched bytes may be stored. A partition that no set names may be released at any time (P10). */
+    /** Whether fetched bytes may be stored. An unassigned partition may be released at any time (P10). */
     boolean isStorable() {
-        return context.view().isNamedBy(partition);
+        return context.view().isAssignedTo(partition);
     }
 
     void sendRequest(Request request, Consumer<Response> handler) {

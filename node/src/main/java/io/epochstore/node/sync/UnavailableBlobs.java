@@ -103,7 +103,7 @@ final class UnavailableBlobs {
 
     private boolean isOutdated(Digest digest, Failure failure) {
         return context.store().getCopyState(digest) == CopyState.DURABLE
-                || !context.view().isNamedBy(context.view().getMap().getPartition(digest))
+                || !context.view().isAssignedTo(context.view().getMap().getPartition(digest))
                 || !failure.holders().containsAll(listUpHolders(digest));
     }
 

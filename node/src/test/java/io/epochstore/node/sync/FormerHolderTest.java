@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The copies of node 0 after no set names it. */
+/** The copies of node 0 after it has become unassigned. */
 class FormerHolderTest extends SyncTestBase {
     @Test
     void reportsOnlyWhereItsStoreDiffersFromTheMap() {

@@ -64,7 +64,7 @@ final class CopyChecker implements ClusterListener {
         }
         ClusterMap map = cluster.getMap();
         Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
-        List<Integer> namedIds = assignment.listNamedNodeIds();
+        List<Integer> namedIds = assignment.listAssignedNodeIds();
         List<NodeInfo> holders = namedIds.stream()
                 .map(map::getNode)
                 .filter(node -> isPresumedHolder(node, blob))

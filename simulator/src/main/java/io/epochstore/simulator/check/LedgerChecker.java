@@ -84,7 +84,7 @@ public final class LedgerChecker implements ClusterListener {
         checkRefusal(request);
         Long startNanos = requestNanos.get(request);
         for (int partition = 0; partition < oldMap.assignments().size(); partition++) {
-            boolean isAffected = operation.nodeIds().stream().anyMatch(oldMap.getAssignment(partition)::namesNode);
+            boolean isAffected = operation.nodeIds().stream().anyMatch(oldMap.getAssignment(partition)::isAssignedTo);
             if (request.type().isRemoval() && startNanos != null && isAffected) {
                 checkAdmission(oldMap, partition, operation, startNanos);
             }
@@ -152,7 +152,7 @@ public final class LedgerChecker implements ClusterListener {
         for (NodeInfo node : map.nodes()) {
             if (node.state() == NodeState.DRAINED || node.state() == NodeState.RETIRED) {
                 Invariant.SAFE_REMOVAL.require(
-                        map.assignments().stream().noneMatch(assignment -> assignment.namesNode(node.id())),
+                        map.assignments().stream().noneMatch(assignment -> assignment.isAssignedTo(node.id())),
                         () -> "a set of epoch=%d names %s in state=%s"
                                 .formatted(map.epoch(), node.name(), node.state()));
             }

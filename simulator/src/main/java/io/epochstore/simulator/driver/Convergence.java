@@ -85,7 +85,7 @@ final class Convergence {
                 .flatMap(node -> cluster.getMachine(node.name()).getStore().listPartitionUsage().stream()
                         .filter(usage -> !cluster.getMap()
                                 .getAssignment(usage.partition())
-                                .namesNode(node.id()))
+                                .isAssignedTo(node.id()))
                         .map(usage -> "%s has not released %s".formatted(node.name(), usage)))
                 .findFirst();
     }

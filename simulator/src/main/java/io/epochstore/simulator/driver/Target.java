@@ -69,7 +69,7 @@ public final class Target {
     /** Returns mostly a node that the partition names, and otherwise any. */
     public StorageMachine pickMachine() {
         return environment.drawChance(AIM_PROBABILITY)
-                ? cluster.getMachine(environment.pickElement(getAssignment().listNamedNodeIds()))
+                ? cluster.getMachine(environment.pickElement(getAssignment().listAssignedNodeIds()))
                 : environment.pickElement(cluster.listMachines());
     }
 

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * Everything that the blobs' own records do not say.
  *
  * @param partitionBits 0 before the first activation
- * @param sequenceLimit above the sequence of every blob that had been listed
+ * @param sequenceLimit above the sequence of every blob that had been indexed
  * @param incarnations the incarnation of the log positions from each sequence onward
  * @param scrubPartition where the scrub continues
  * @param declarationEpoch the declarations of lost digests up to this epoch have been applied
@@ -41,7 +41,7 @@ public record Checkpoint(
      * The state of one partition.
      *
      * @param releasedBelow its blobs with a lower sequence are released
-     * @param sequenceHash the sum of a hash of each listed sequence. If recovery gets another sum, a blob is lost or has
+     * @param sequenceHash the sum of a hash of each indexed sequence. If recovery gets another sum, a blob is lost or has
      *     reappeared, so {@code cursors} and the log's positions are void
      * @param minIncarnation the least incarnation of its log positions, or {@link #NEXT_INCARNATION}
      * @param removedSequences the damaged copies that were replaced or discarded

@@ -5,7 +5,7 @@ import io.epochstore.core.Digest;
 /**
  * A stored blob and its location.
  *
- * @param sequence its number in the order in which the store listed its blobs; compaction preserves it
+ * @param sequence its number in the order in which the store indexed its blobs; compaction preserves it
  * @param segmentId its segment, or {@link #NO_SEGMENT} if it has its own file
  * @param offset the position of its record in the segment
  */

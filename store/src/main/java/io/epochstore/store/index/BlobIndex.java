@@ -78,7 +78,7 @@ public final class BlobIndex {
                 .reduce(lastIncarnation, Math::max);
     }
 
-    /** Returns a sequence that is above every listed one, and belongs to the latest incarnation. */
+    /** Returns a sequence that is above every indexed one, and belongs to the latest incarnation. */
     public long findUnusedSequence() {
         return incarnations.isEmpty() ? sequenceLimit : Math.max(sequenceLimit, incarnations.lastKey());
     }
@@ -98,8 +98,8 @@ public final class BlobIndex {
         return log.isDamaged(index) ? CopyState.DAMAGED : CopyState.DURABLE;
     }
 
-    /** Returns whether {@code copy} is listed, at that location. */
-    public boolean isListed(Copy copy) {
+    /** Returns whether {@code copy} is indexed, at that location. */
+    public boolean isIndexed(Copy copy) {
         return copy.equals(findCopy(copy.digest()));
     }
 
@@ -125,13 +125,13 @@ public final class BlobIndex {
         return replaced;
     }
 
-    /** Replaces the location of a copy that {@link #isListed}. */
+    /** Replaces the location of a copy that {@link #isIndexed}. */
     public void relocateCopy(Copy relocated) {
         PartitionLog log = getOrCreatePartition(getPartitionId(relocated.digest())).log;
         log.relocate(log.findIndex(relocated.digest()), relocated);
     }
 
-    /** Marks a copy that {@link #isListed}, in which the read of {@code chunkIndex} has failed. */
+    /** Marks a copy that {@link #isIndexed}, in which the read of {@code chunkIndex} has failed. */
     public void markDamaged(Copy copy, int chunkIndex) {
         if (!isDamaged(copy)) {
             version++;
@@ -151,7 +151,7 @@ public final class BlobIndex {
         return getOrCreatePartition(getPartitionId(copy.digest())).getDamagedChunkIndex(copy);
     }
 
-    /** Removes a listed copy, and the cursors that may have passed it. */
+    /** Removes an indexed copy, and the cursors that may have passed it. */
     public Copy discardCopy(Digest digest) {
         Partition partition = getOrCreatePartition(getPartitionId(digest));
         partition.cursors.clear();
@@ -281,7 +281,7 @@ public final class BlobIndex {
         return removalCount;
     }
 
-    /** Returns the version that must be durable before the space of any unlisted copy is reclaimed. */
+    /** Returns the version that must be durable before the space of any unindexed copy is reclaimed. */
     public long getRemovalVersion() {
         return removalVersion;
     }

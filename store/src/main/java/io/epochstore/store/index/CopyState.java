@@ -6,6 +6,6 @@ public enum CopyState {
     /** Appended, and not yet durable. */
     PENDING,
     DURABLE,
-    /** Listed, but corrupt or unreadable at the last attempt. It is neither held nor absent. */
+    /** Indexed, but corrupt or unreadable at the last attempt. It is neither held nor absent. */
     DAMAGED
 }

@@ -96,8 +96,8 @@ public final class IndexBuilder {
         }
     }
 
-    /** Passes each listed copy to {@code listedCopyConsumer}. */
-    public BlobIndex build(Consumer<Copy> listedCopyConsumer) {
+    /** Passes each indexed copy to {@code indexedCopyConsumer}. */
+    public BlobIndex build(Consumer<Copy> indexedCopyConsumer) {
         Map<Integer, Checkpoint.Partition> states = new TreeMap<>();
         checkpoint.partitions().forEach(state -> states.put(state.partition(), state));
         for (int partitionId = 0; partitionId < foundByPartition.length; partitionId++) {
@@ -120,7 +120,7 @@ public final class IndexBuilder {
             for (int entryIndex = 0; entryIndex < partition.log.getLength(); entryIndex++) {
                 Copy copy = partition.log.findCopyAt(entryIndex);
                 if (copy != null) {
-                    listedCopyConsumer.accept(copy);
+                    indexedCopyConsumer.accept(copy);
                 }
             }
         }

@@ -70,7 +70,7 @@ public final class PartitionLog {
         }
     }
 
-    /** Returns the index of the listed copy of {@code digest}, or -1. */
+    /** Returns the index of the indexed copy of {@code digest}, or -1. */
     int findIndex(Digest digest) {
         int index = table == null ? -1 : table.findEntry(digest);
         return index < 0 || removedEntries.get(index) ? -1 : index;
@@ -158,7 +158,7 @@ public final class PartitionLog {
         return byteCount;
     }
 
-    /** Returns an order-independent hash of the listed sequences. */
+    /** Returns an order-independent hash of the indexed sequences. */
     long getSequenceHash() {
         return sequenceHash;
     }

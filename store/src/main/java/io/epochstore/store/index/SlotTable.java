@@ -5,7 +5,7 @@ import io.epochstore.store.format.Bytes;
 
 /**
  * A hash table from a digest to the index of its latest entry in an {@link EntryArray}, with linear probing. A slot has
- * 4 bytes: the index plus one, and 6 bits of the hash, which spare most probes a read of the entry.
+ * 4 bytes: the index plus one, and 6 bits of the hash, so that most probes need not read the entry.
  */
 final class SlotTable {
     static final int MAX_ENTRY_COUNT = (1 << 26) - 1;

@@ -33,12 +33,12 @@ final class BlobIndexTest {
             assertThat(index.findCopy(copy.digest())).isNull();
             index.addCopy(copy);
             copies.add(copy);
-            assertThat(index.isListed(copies.get(random.nextInt(copies.size()))))
+            assertThat(index.isIndexed(copies.get(random.nextInt(copies.size()))))
                     .isTrue();
             assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(64L * sequence + 16_384);
         }
 
-        assertThat(copies).allMatch(index::isListed);
+        assertThat(copies).allMatch(index::isIndexed);
     }
 
     @Test
@@ -59,7 +59,7 @@ final class BlobIndexTest {
         copies.forEach(builder::addCopy);
         BlobIndex rebuilt = builder.build(_ -> {});
 
-        assertThat(copies).allMatch(rebuilt::isListed);
+        assertThat(copies).allMatch(rebuilt::isIndexed);
         assertThat(rebuilt.readLog(5, LogPosition.START, 10_000))
                 .isEqualTo(index.readLog(5, LogPosition.START, 10_000));
     }
@@ -73,7 +73,7 @@ final class BlobIndexTest {
 
         copies.forEach(index::addCopy);
 
-        assertThat(copies).allMatch(index::isListed);
+        assertThat(copies).allMatch(index::isIndexed);
     }
 
     @Test

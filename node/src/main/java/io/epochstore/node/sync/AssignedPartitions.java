@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * Tracks the partitions whose sets name this node, and those that list it as a former holder, without a look into every
+ * Tracks the partitions assigned to this node, and those that list it as a former holder, without a look into every
  * assignment at every epoch.
  */
-final class NamedPartitions {
+final class AssignedPartitions {
     private final BitSet partitions = new BitSet();
     private final BitSet formerPartitions = new BitSet();
     private List<Assignment> knownAssignments = List.of();
@@ -29,7 +29,7 @@ final class NamedPartitions {
         for (int partition = 0; assignments != knownAssignments && partition < assignments.size(); partition++) {
             Assignment assignment = assignments.get(partition);
             if (knownAssignments.isEmpty() || assignment != knownAssignments.get(partition)) {
-                partitions.set(partition, assignment.namesNode(selfId));
+                partitions.set(partition, assignment.isAssignedTo(selfId));
                 formerPartitions.set(partition, assignment.formerHolderIds().contains(selfId));
             }
         }
