@@ -70,13 +70,6 @@ public final class Router {
         return this;
     }
 
-    /** Returns each route as {@code METHOD pattern}. */
-    public List<String> listRoutes() {
-        return routes.stream()
-                .map(route -> route.method() + " " + String.join("/", route.segments()))
-                .toList();
-    }
-
     void notifyResponse(HttpExchange exchange, HttpResponseStatus status) {
         responseListener.accept(exchange, status);
     }

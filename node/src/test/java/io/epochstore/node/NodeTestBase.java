@@ -3,6 +3,7 @@ package io.epochstore.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.Suspicion;
 import io.epochstore.core.Digest;
@@ -100,7 +101,7 @@ public abstract class NodeTestBase {
                 disk,
                 loop,
                 StoreExecutors.of(task -> loop.schedule(diskLatency.toNanos(), task)),
-                StoreOptions.createTiny(ScriptedLedger.CLUSTER_ID, endpoint.name()));
+                createStoreOptions(endpoint.name()));
         var profile = new NodeProfile(endpoint, "http://node", "rack-" + endpoint.port(), endpoint.name(), 1 << 30);
         var node = new StorageNode(
                 new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
@@ -173,5 +174,11 @@ public abstract class NodeTestBase {
         assertThat(response)
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+    }
+
+    /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
+    private static StoreOptions createStoreOptions(String nodeName) {
+        return new StoreOptions(
+                ScriptedLedger.CLUSTER_ID, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
     }
 }

@@ -103,7 +103,7 @@ class UnavailableBlobTest extends NodeTestBase {
                 .map(digest -> new LogPage.Entry(digest, CONTENT.length))
                 .toList();
         assertFailure(
-                call(0, new ConfirmHeld(firstEpoch, 1, digests.getFirst().getPartition(1), entries)),
+                call(0, new ConfirmHeld(firstEpoch, 1, digests.getFirst().getPartition(1), entries, false, null)),
                 ErrorCode.UNAVAILABLE);
     }
 

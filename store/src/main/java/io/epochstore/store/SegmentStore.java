@@ -148,11 +148,6 @@ public final class SegmentStore implements BlobStore {
         reader.enableFileRanges();
     }
 
-    /** Returns the memory of the index and the digest logs, for the benchmark of docs/storage.md. */
-    long getIndexBytes() {
-        return index.getMemoryBytes();
-    }
-
     @Override
     public UUID getStoreId() {
         return storeId;

@@ -34,12 +34,6 @@ public record StoreOptions(
                 clusterId, nodeName, Long.MAX_VALUE, MAX_SEGMENT_BYTES, 64 << 20, 2048, ReclaimPolicy.DEFAULT);
     }
 
-    /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
-    public static StoreOptions createTiny(UUID clusterId, String nodeName) {
-        return new StoreOptions(
-                clusterId, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
-    }
-
     public StoreOptions withCapacityBytes(long bytes) {
         return new StoreOptions(
                 clusterId, nodeName, bytes, segmentBytes, maxQueuedBytes, maxOpenSegments, reclaimPolicy);

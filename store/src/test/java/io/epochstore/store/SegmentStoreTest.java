@@ -218,10 +218,10 @@ final class SegmentStoreTest {
 
     @Test
     void refusesDirectoryOfAnotherNodeClusterOrVersion() throws IOException {
-        fixture.options = StoreOptions.createTiny(StoreFixture.TINY.clusterId(), "node-2");
+        fixture.options = StoreFixture.createStoreOptions(StoreFixture.TINY.clusterId(), "node-2");
         assertThatThrownBy(fixture::reopen).hasMessageContainingAll("node=node-1", "node=node-2");
 
-        fixture.options = StoreOptions.createTiny(new UUID(7, 7), "node-1");
+        fixture.options = StoreFixture.createStoreOptions(new UUID(7, 7), "node-1");
         assertThatThrownBy(fixture::reopen).hasMessageContaining(new UUID(7, 7).toString());
 
         new MirroredFile(fixture.disk, FileNames.IDENTITY).save(new byte[] {9});

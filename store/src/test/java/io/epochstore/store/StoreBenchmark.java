@@ -1,5 +1,7 @@
 package io.epochstore.store;
 
+import io.epochstore.store.index.BlobIndex;
+import java.lang.reflect.Field;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
@@ -177,7 +179,7 @@ final class StoreBenchmark {
             load.appendAll(blobCount, 16_384);
             System.out.printf(
                     "%.0f appends/s, %.1f bytes per blob; ",
-                    blobCount / getSecondsSince(startNanos), (double) fixture.store.getIndexBytes() / blobCount);
+                    blobCount / getSecondsSince(startNanos), (double) readIndexBytes(fixture.store) / blobCount);
         }
         // A crash leaves the last segment without its summary.
         try (Stream<Path> paths = Files.list(directory)) {
@@ -192,8 +194,19 @@ final class StoreBenchmark {
                     "recovered %d blobs in %.1f s, %.1f bytes per blob%n",
                     fixture.getStatus().blobCount(),
                     getSecondsSince(startNanos),
-                    (double) fixture.store.getIndexBytes() / blobCount);
+                    (double) readIndexBytes(fixture.store) / blobCount);
             new ReadLoad(fixture, load, blobCount).timeReads(10_000, 64);
+        }
+    }
+
+    /** Most of the index is off-heap, where the JVM's memory statistics do not count it. */
+    private static long readIndexBytes(SegmentStore store) {
+        try {
+            Field field = SegmentStore.class.getDeclaredField("index");
+            field.setAccessible(true);
+            return ((BlobIndex) field.get(store)).getMemoryBytes();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read SegmentStore.index", e);
         }
     }
 

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 final class StoreFixture {
     static final int PARTITION_BITS = 2;
     static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-    static final StoreOptions TINY = StoreOptions.createTiny(new UUID(1, 2), "node-1");
+    static final StoreOptions TINY = createStoreOptions(new UUID(1, 2), "node-1");
 
     final Scheduler scheduler;
     final RandomGenerator random;
@@ -174,5 +174,11 @@ final class StoreFixture {
                 base.maxQueuedBytes(),
                 base.maxOpenSegments(),
                 policy);
+    }
+
+    /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
+    static StoreOptions createStoreOptions(UUID clusterId, String nodeName) {
+        return new StoreOptions(
+                clusterId, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
     }
 }

@@ -50,9 +50,5 @@ public sealed interface SyncRequest extends Request {
             @Nullable Endpoint retiredEndpoint)
             implements SyncRequest {
         public static final int MAX_ENTRIES = 1024;
-
-        public ConfirmHeld(long epoch, int holderId, int partition, List<LogPage.Entry> entries) {
-            this(epoch, holderId, partition, entries, false, null);
-        }
     }
 }

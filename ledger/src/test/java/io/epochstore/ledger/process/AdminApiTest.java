@@ -3,6 +3,8 @@ package io.epochstore.ledger.process;
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import org.assertj.core.util.introspection.FieldSupport;
 import io.epochstore.core.Digest;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.admin.AdminApi;
@@ -101,8 +103,16 @@ class AdminApiTest {
     /** Registering the routes uses no part of the context. */
     private static List<String> listServedRoutes() {
         try (var api = new AdminApi(new AdminContext(null, null, null, null, false), _ -> Set.of())) {
-            return api.getRouter().listRoutes();
+            List<?> routes = FieldSupport.EXTRACTION.fieldValue("routes", List.class, api.getRouter());
+            return routes.stream().map(AdminApiTest::formatRoute).toList();
         }
+    }
+
+    /** Formats one of the router's private records as {@code METHOD pattern}. */
+    private static String formatRoute(Object route) {
+        List<?> segments = FieldSupport.EXTRACTION.fieldValue("segments", List.class, route);
+        return FieldSupport.EXTRACTION.fieldValue("method", Object.class, route) + " "
+                + segments.stream().map(String::valueOf).collect(Collectors.joining("/"));
     }
 
     private static void checkVersions(TestLedger ledger, int member) {

@@ -1,5 +1,6 @@
 package io.epochstore.simulator.cluster;
 
+import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.core.Digest;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.SegmentStore;
@@ -165,7 +166,7 @@ public final class DataDirectory {
         long sequenceLimit =
                 damagedDigests.isEmpty() || disk.getLockId().equals(firstLockId) ? Long.MAX_VALUE : readSequenceLimit();
         BlobStore opened = SegmentStore.open(
-                disk, loop, StoreExecutors.of(executor), StoreOptions.createTiny(Cluster.CLUSTER_ID, nodeName));
+                disk, loop, StoreExecutors.of(executor), createStoreOptions(nodeName));
         store = opened;
 
         storeId = opened.getStoreId();
@@ -275,5 +276,11 @@ public final class DataDirectory {
 
     private void reportFault(Predicate<Digest> isAffected, CopyFault fault) {
         cluster.notifyListeners(listener -> listener.observeCopyFault(nodeName, isAffected, fault));
+    }
+
+    /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
+    private static StoreOptions createStoreOptions(String nodeName) {
+        return new StoreOptions(
+                Cluster.CLUSTER_ID, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
     }
 }
