@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.cli.admin.OperationText;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
@@ -8,7 +9,6 @@ import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.OperationFailedException;
 import io.epochstore.common.ToolException;
 import io.epochstore.common.WaitTimeoutException;
-import io.epochstore.admin.client.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;

@@ -205,7 +205,9 @@ final class ExistenceCheck extends LookupOperation {
             Answer answer = accepted == null
                     ? Answer.FAILED
                     : convertToAnswer(accepted.holdings().get(index));
-            digestQuery.answers().recordAnswer(digestQuery.peerIndex(), answer, accepted != null && accepted.hasLease());
+            digestQuery
+                    .answers()
+                    .recordAnswer(digestQuery.peerIndex(), answer, accepted != null && accepted.hasLease());
             advanceEntry(digestQuery.entry());
         }
         sendRequests();

@@ -32,8 +32,7 @@ final class ForwardedWrite extends ClientOperation {
         this.callback = callback;
     }
 
-    static void startWrite(
-            OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+    static void startWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
         new ForwardedWrite(context, digest, source, callback).start();
     }
 

@@ -161,7 +161,8 @@ final class ReplicaAnswers {
     }
 
     boolean isCoveredByAbsent() {
-        // A set whose members are all declared lost has an empty cover, but "not found" still needs at least one answer.
+        // A set whose members are all declared lost has an empty cover, but "not found" still needs at least one
+        // answer.
         return countAnswers(Answer.ABSENT) > 0
                 && CoverRule.coversAllSets(route.getMap(), route.getAssignment(), this::hasAnsweredAbsent);
     }

@@ -1,7 +1,7 @@
 package io.epochstore.credentials;
 
-import io.epochstore.common.ToolException;
 import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.ToolException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

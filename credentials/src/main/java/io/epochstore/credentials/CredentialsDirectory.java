@@ -1,7 +1,7 @@
 package io.epochstore.credentials;
 
-import io.epochstore.common.ToolException;
 import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.ToolException;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
 import java.nio.file.Files;

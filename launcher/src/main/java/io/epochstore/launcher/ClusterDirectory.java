@@ -52,9 +52,8 @@ final class ClusterDirectory {
                 return false;
             }
             if (Files.exists(path.resolve("ledger-1")) || Files.exists(path.resolve("node-1"))) {
-                throw new ToolException(
-                        "%s has data directories but no %s; restore that file or use another directory"
-                                .formatted(path, ClusterManifest.FILE_NAME));
+                throw new ToolException("%s has data directories but no %s; restore that file or use another directory"
+                        .formatted(path, ClusterManifest.FILE_NAME));
             }
             ClusterManifest manifest = createManifest(options, ports);
             formatLedger(manifest, options);

@@ -1,7 +1,7 @@
 package io.epochstore.launcher;
 
-import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.Json;
+import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.ToolException;
 import io.epochstore.core.runtime.Endpoint;
 import java.io.IOException;

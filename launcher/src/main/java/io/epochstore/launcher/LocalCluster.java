@@ -1,13 +1,13 @@
 package io.epochstore.launcher;
 
-import io.epochstore.common.PrivateFiles;
-import io.epochstore.common.ToolException;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.OperationType;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.ClusterStatus;
-import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.ToolException;
 import io.epochstore.common.TrustedCertificates;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.credentials.CredentialsDirectory;
 import io.epochstore.net.security.Role;
 import java.net.InetAddress;
 import java.nio.file.Files;

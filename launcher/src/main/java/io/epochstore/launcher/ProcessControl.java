@@ -1,8 +1,8 @@
 package io.epochstore.launcher;
 
-import io.epochstore.common.WaitTimeoutException;
 import io.epochstore.common.Polling;
 import io.epochstore.common.ToolException;
+import io.epochstore.common.WaitTimeoutException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,8 +40,7 @@ final class ProcessControl {
     Process startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
         for (int port : entry.listPorts()) {
             if (!PortAllocator.isFree(port)) {
-                throw new ToolException(
-                        "cannot start %s: another process uses port %d".formatted(entry.name(), port));
+                throw new ToolException("cannot start %s: another process uses port %d".formatted(entry.name(), port));
             }
         }
         List<String> command = new ArrayList<>(List.of("setsid"));

@@ -1,11 +1,11 @@
 package io.epochstore.launcher;
 
-import io.epochstore.common.Json;
-import io.epochstore.common.Polling;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.ClusterStatus;
+import io.epochstore.common.Json;
+import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
+import io.epochstore.core.map.NodeHealth;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.epochstore.net;
 
-import io.epochstore.core.Limits;
 import io.epochstore.core.FileRange;
+import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;

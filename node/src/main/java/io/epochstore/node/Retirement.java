@@ -1,7 +1,7 @@
 package io.epochstore.node;
 
-import io.epochstore.node.membership.NodeContext;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.SyncService;
 import java.util.function.Consumer;
 

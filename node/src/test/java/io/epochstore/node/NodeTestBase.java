@@ -3,9 +3,6 @@ package io.epochstore.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.ReclaimPolicy;
-import io.epochstore.node.membership.NodeConfig;
-import io.epochstore.node.membership.Suspicion;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeProfile;
@@ -15,14 +12,17 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.rpc.Transport;
+import io.epochstore.node.membership.NodeConfig;
+import io.epochstore.node.membership.Suspicion;
 import io.epochstore.store.BlobStore;
-import io.epochstore.store.index.CopyState;
+import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.store.SegmentStore;
 import io.epochstore.store.StoreExecutors;
 import io.epochstore.store.StoreOptions;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.SimulatedNetwork;
@@ -179,6 +179,12 @@ public abstract class NodeTestBase {
     /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
     private static StoreOptions createStoreOptions(String nodeName) {
         return new StoreOptions(
-                ScriptedLedger.CLUSTER_ID, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
+                ScriptedLedger.CLUSTER_ID,
+                nodeName,
+                Long.MAX_VALUE,
+                2048,
+                64 << 20,
+                4,
+                new ReclaimPolicy(64, 0.3, 64 << 20));
     }
 }

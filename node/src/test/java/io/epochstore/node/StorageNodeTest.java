@@ -93,7 +93,9 @@ class StorageNodeTest extends NodeTestBase {
         assertThat(call(0, new SyncRequest.AnnounceLogs(value, List.of(value, partition))))
                 .isEqualTo(Response.DONE);
         assertThat(call(0, new Request.GetMap(longValue, value))).isInstanceOf(Response.MapUpdate.class);
-        assertFailure(call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, value, List.of(), false, null)), ErrorCode.NOT_REPLICA);
+        assertFailure(
+                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, value, List.of(), false, null)),
+                ErrorCode.NOT_REPLICA);
         assertFailure(
                 call(0, new SyncRequest.ConfirmHeld(firstEpoch, value, partition, List.of(absentEntry), false, null)),
                 ErrorCode.UNAVAILABLE);
@@ -105,9 +107,13 @@ class StorageNodeTest extends NodeTestBase {
         List<LogPage.Entry> entries = List.of(new LogPage.Entry(DIGEST, CONTENT.length));
 
         assertFailure(
-                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition ^ 1, entries, false, null)), ErrorCode.INVALID_REQUEST);
+                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition ^ 1, entries, false, null)),
+                ErrorCode.INVALID_REQUEST);
         assertFailure(
-                call(0, new SyncRequest.ConfirmHeld(firstEpoch, 1, partition, List.of(new LogPage.Entry(DIGEST, -1)), false, null)),
+                call(
+                        0,
+                        new SyncRequest.ConfirmHeld(
+                                firstEpoch, 1, partition, List.of(new LogPage.Entry(DIGEST, -1)), false, null)),
                 ErrorCode.INVALID_REQUEST);
     }
 

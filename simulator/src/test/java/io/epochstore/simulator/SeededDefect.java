@@ -19,9 +19,7 @@ enum SeededDefect {
             "return isMapFresh && isCoveredByAbsent();",
             "return countAnswers(Answer.ABSENT) > 0;"),
     NOT_FOUND_FROM_STALE_MAP(
-            "client.ReplicaAnswers",
-            "return isMapFresh && isCoveredByAbsent();",
-            "return isCoveredByAbsent();"),
+            "client.ReplicaAnswers", "return isMapFresh && isCoveredByAbsent();", "return isCoveredByAbsent();"),
     NOT_FOUND_WITH_TWO_LOST_MEMBERS("core.map.CoverRule", "lostCount <= 1", "lostCount <= 2"),
     SETTLING_FROM_ONE_SOURCE(
             "node.sync.PartitionSync",

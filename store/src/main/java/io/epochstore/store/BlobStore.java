@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
@@ -8,6 +7,7 @@ import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.message.HighWaterMark;
+import io.epochstore.store.index.CopyState;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -89,7 +89,7 @@ public interface BlobStore {
 
     /**
      * Returns up to {@code maxCount} entries after {@code cursor}, or from the beginning if the log lacks that position.
-     * Only durable and damaged copies are indexed. A page without entries has the position at which it began.
+     * It returns only durable and damaged copies. A page without entries has the position at which it began.
      */
     LogPage readLog(int partition, LogPosition cursor, int maxCount);
 

@@ -1,9 +1,9 @@
 package io.epochstore.store;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.store.format.Copy;
+import io.epochstore.store.index.CopyState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,8 +1,8 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.Payload;
 import io.epochstore.core.FileRange;
+import io.epochstore.core.Payload;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayDeque;
 import java.util.Arrays;

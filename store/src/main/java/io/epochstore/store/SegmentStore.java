@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
@@ -19,6 +18,7 @@ import io.epochstore.store.format.Identity;
 import io.epochstore.store.format.MirroredFile;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.BlobIndex;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.store.index.PartitionLog;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.disk.DescriptorLimitException;
@@ -8,6 +7,7 @@ import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.LinkedHashMap;

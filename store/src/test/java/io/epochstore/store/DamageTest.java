@@ -3,7 +3,6 @@ package io.epochstore.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
@@ -12,6 +11,7 @@ import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.FileNames;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk.RecordPart;
 import java.io.IOException;
 import java.util.ArrayList;

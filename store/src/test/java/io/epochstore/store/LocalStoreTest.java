@@ -2,11 +2,11 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.Payload;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.CopyState;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.map.LostDigest;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk.RecordPart;
 import java.io.IOException;
 import java.util.List;

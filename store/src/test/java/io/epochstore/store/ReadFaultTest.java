@@ -3,10 +3,10 @@ package io.epochstore.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.FileNames;
+import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.CopyState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

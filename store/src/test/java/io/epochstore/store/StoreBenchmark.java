@@ -1,11 +1,11 @@
 package io.epochstore.store;
 
-import io.epochstore.store.index.BlobIndex;
-import java.lang.reflect.Field;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.store.index.BlobIndex;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,11 +2,11 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.disk.SimulatedDisk;

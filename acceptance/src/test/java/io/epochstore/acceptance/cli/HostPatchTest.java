@@ -3,11 +3,11 @@ package io.epochstore.acceptance.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.launcher.ClusterManifest;
+import io.epochstore.admin.client.NodeStatus;
 import io.epochstore.common.Polling;
 import io.epochstore.common.PrivateFiles;
-import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.launcher.ClusterManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
-import io.epochstore.core.map.OperationType;
-import io.epochstore.launcher.ProcessEntry;
 import io.epochstore.admin.client.HistoryEntry;
 import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.launcher.ProcessEntry;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;

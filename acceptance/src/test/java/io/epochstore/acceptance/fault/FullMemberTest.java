@@ -4,11 +4,11 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.core.Digest;
-import io.epochstore.core.map.NodeHealth;
-import io.epochstore.common.Polling;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.common.Polling;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeHealth;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

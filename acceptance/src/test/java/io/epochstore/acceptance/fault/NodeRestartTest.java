@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.DataDirectory;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.OperationRequest;
+import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.OperationStatus;
-import io.epochstore.admin.client.OperationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

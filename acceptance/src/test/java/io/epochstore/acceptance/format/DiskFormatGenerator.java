@@ -7,11 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.common.Polling;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.common.Polling;
-import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;

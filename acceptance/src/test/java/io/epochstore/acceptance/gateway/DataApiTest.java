@@ -6,9 +6,9 @@ import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.common.Polling;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;

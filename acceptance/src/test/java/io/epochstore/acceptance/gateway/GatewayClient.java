@@ -3,9 +3,9 @@ package io.epochstore.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
 import io.epochstore.http.Json;
-import io.epochstore.common.Polling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

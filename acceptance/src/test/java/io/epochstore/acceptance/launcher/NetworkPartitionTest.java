@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OperationFailedException;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.NetworkPartition;
-import io.epochstore.admin.client.AdminClient;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;

@@ -3,11 +3,11 @@ package io.epochstore.acceptance.soak;
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.common.Polling;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.common.Polling;
 import io.epochstore.launcher.ProcessEntry;
 import java.time.Duration;
 import java.util.ArrayList;

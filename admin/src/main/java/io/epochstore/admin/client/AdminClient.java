@@ -1,10 +1,10 @@
 package io.epochstore.admin.client;
 
+import io.epochstore.common.Json;
+import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.common.Json;
-import io.epochstore.common.Polling;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,6 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.event.ExternalFaults;
 import io.epochstore.bench.event.FaultSchedule;
 import io.epochstore.bench.load.ClientInstance;
@@ -9,7 +10,6 @@ import io.epochstore.bench.run.Environment;
 import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.WorkloadRun;
 import io.epochstore.bench.workload.Workload;
-import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,17 +1,17 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.event.FaultSchedule;
 import io.epochstore.bench.event.Operator;
 import io.epochstore.bench.run.ClusterAccess;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
+import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.common.TrustedCertificates;
 import io.epochstore.net.security.ClientCredentials;
 import java.io.IOException;
 import java.net.URI;

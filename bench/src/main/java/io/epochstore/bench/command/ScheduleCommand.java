@@ -1,11 +1,11 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.event.FaultSchedule;
 import io.epochstore.bench.run.ClusterAccess;
 import io.epochstore.bench.run.MapObserver;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.common.Json;
-import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

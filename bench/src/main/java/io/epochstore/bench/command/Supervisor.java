@@ -1,10 +1,10 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.common.ToolException;
 import io.epochstore.common.WaitTimeoutException;
-import io.epochstore.admin.client.AdminException;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;

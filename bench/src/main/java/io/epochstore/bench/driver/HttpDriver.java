@@ -1,9 +1,9 @@
 package io.epochstore.bench.driver;
 
 import io.epochstore.bench.blob.BlobContent;
+import io.epochstore.common.Json;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.common.Json;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.ClientCredentials;
 import io.netty.buffer.Unpooled;

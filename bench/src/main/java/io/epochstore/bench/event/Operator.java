@@ -1,13 +1,13 @@
 package io.epochstore.bench.event;
 
-import io.epochstore.bench.BenchException;
-import io.epochstore.bench.workload.Action;
-import io.epochstore.core.map.OperationType;
-import io.epochstore.common.Polling;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.admin.client.OperationRequest;
+import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.bench.BenchException;
+import io.epochstore.bench.workload.Action;
+import io.epochstore.common.Polling;
+import io.epochstore.core.map.OperationType;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

@@ -1,5 +1,6 @@
 package io.epochstore.bench.micro;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
@@ -7,6 +8,7 @@ import io.epochstore.bench.load.BlobSet;
 import io.epochstore.bench.load.LoadContext;
 import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.ServerMonitor;
+import io.epochstore.common.Polling;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -14,8 +16,6 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.common.Polling;
-import io.epochstore.admin.client.AdminClient;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.epochstore.bench.run;
 
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.rpc.Transport;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.ClientCredentials;

@@ -1,5 +1,6 @@
 package io.epochstore.bench.run;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.bench.driver.HttpDriver;
 import io.epochstore.bench.driver.NativeDriver;
@@ -11,7 +12,6 @@ import io.epochstore.client.ClientConfig;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.rpc.Transport;
-import io.epochstore.admin.client.AdminClient;
 import io.epochstore.net.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.epochstore.bench.run;
 
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.FailurePolicy;
@@ -22,7 +23,6 @@ import io.epochstore.bench.workload.Workload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.admin.client.AdminException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,16 +3,16 @@ package io.epochstore.bench.event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.Fixtures;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.MapTimeline;
 import io.epochstore.bench.workload.Event;
 import io.epochstore.bench.workload.Workload;
+import io.epochstore.common.Polling;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.common.Polling;
-import io.epochstore.admin.client.AdminClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,5 +1,9 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.client.OperationRequest;
+import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.ExitCode;
@@ -9,10 +13,6 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.NodeStatus;
-import io.epochstore.admin.client.OperationStatus;
-import io.epochstore.admin.client.OperationRequest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.epochstore.cli.admin;
 
-import io.epochstore.cli.common.CommandException;
-import io.epochstore.cli.common.ExitCode;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.ExitCode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

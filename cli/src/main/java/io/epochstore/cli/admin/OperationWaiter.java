@@ -1,11 +1,11 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.OperationStatus;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package io.epochstore.cli.admin;
 
-import io.epochstore.core.map.NodeState;
 import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.core.map.NodeState;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

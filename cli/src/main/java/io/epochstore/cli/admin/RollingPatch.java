@@ -1,16 +1,16 @@
 package io.epochstore.cli.admin;
 
-import io.epochstore.cli.common.CommandException;
-import io.epochstore.cli.common.ExitCode;
-import io.epochstore.cli.common.Output;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.OperationType;
-import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.common.WaitTimeoutException;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
 import io.epochstore.admin.client.NodeStatus;
 import io.epochstore.admin.client.OperationRequest;
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Output;
+import io.epochstore.common.WaitTimeoutException;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.core.version.ProcessVersion;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Table;
 import io.epochstore.common.Json;
-import io.epochstore.admin.client.AdminClient;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.admin.client.AdminClient;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 

@@ -1,10 +1,10 @@
 package io.epochstore.cli.common;
 
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.launcher.ClusterManifest;
-import io.epochstore.common.PrivateFiles;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.common.TrustedCertificates;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

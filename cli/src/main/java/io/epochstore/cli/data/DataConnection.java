@@ -1,5 +1,6 @@
 package io.epochstore.cli.data;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.ExitCode;
@@ -8,7 +9,6 @@ import io.epochstore.client.ClientBuilder;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.admin.client.AdminClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochstore.cli.server;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.common.PrivateFiles;
-import io.epochstore.admin.client.AdminClient;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;

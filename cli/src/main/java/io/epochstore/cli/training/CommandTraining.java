@@ -2,9 +2,9 @@ package io.epochstore.cli.training;
 
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.Main;
+import io.epochstore.common.PrivateFiles;
 import io.epochstore.core.Digest;
 import io.epochstore.launcher.ClusterManifest;
-import io.epochstore.common.PrivateFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,14 +1,14 @@
 package io.epochstore.cli.training;
 
-import io.epochstore.cli.server.ClassInitializer;
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.cli.Main;
+import io.epochstore.cli.server.ClassInitializer;
+import io.epochstore.common.PrivateFiles;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
-import io.epochstore.common.PrivateFiles;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.AdminException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

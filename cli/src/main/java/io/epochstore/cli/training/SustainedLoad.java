@@ -1,5 +1,6 @@
 package io.epochstore.cli.training;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.load.BlobSet;
@@ -13,7 +14,6 @@ import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.admin.client.AdminClient;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.epochstore.cli.training;
 
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.launcher.PortAllocator;
-import io.epochstore.admin.client.AdminClient;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
 import io.epochstore.ledger.raft.rpc.MemberAddress;

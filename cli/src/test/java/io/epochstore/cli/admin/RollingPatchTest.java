@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.common.Json;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.common.Json;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package io.epochstore.client.routing;
 
-import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;

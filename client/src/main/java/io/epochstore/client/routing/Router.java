@@ -2,12 +2,12 @@ package io.epochstore.client.routing;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.rpc.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.epochstore.core.codec;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.FileRange;
 import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;

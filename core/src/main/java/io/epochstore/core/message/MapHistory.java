@@ -1,8 +1,8 @@
 package io.epochstore.core.message;
 
-import io.epochstore.core.map.MapDelta;
-import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.codec.NestedValue;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response.MapUpdate;
 import java.util.ArrayDeque;

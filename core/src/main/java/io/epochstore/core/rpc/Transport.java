@@ -1,9 +1,9 @@
 package io.epochstore.core.rpc;
 
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import java.util.function.Consumer;
 
 /**

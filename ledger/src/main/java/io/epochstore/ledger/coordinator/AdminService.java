@@ -1,8 +1,8 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.log.SubmitResult;

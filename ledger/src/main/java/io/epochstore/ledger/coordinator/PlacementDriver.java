@@ -1,7 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
-import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeObservation;

@@ -1,8 +1,8 @@
 package io.epochstore.ledger.process;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.HighWaterMark;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;

@@ -1,8 +1,8 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;

@@ -91,7 +91,8 @@ final class Settling {
         // No later set ends as early as a retained epoch.
         List<SyncedEpoch> retainedEpochs =
                 settled.isSettled() ? List.of() : selectAssignedEntries(settled.retainedEpochs(), settled);
-        return Assignments.withSyncedEpochs(settled, selectAssignedEntries(settled.syncedEpochs(), settled), retainedEpochs);
+        return Assignments.withSyncedEpochs(
+                settled, selectAssignedEntries(settled.syncedEpochs(), settled), retainedEpochs);
     }
 
     private static List<SyncedEpoch> selectAssignedEntries(List<SyncedEpoch> entries, Assignment assignment) {

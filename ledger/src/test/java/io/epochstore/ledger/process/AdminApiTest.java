@@ -3,8 +3,6 @@ package io.epochstore.ledger.process;
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
-import org.assertj.core.util.introspection.FieldSupport;
 import io.epochstore.core.Digest;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.admin.AdminApi;
@@ -15,7 +13,9 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;

@@ -3,11 +3,11 @@ package io.epochstore.ledger.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.AdminException;
 import io.epochstore.credentials.CredentialsDirectory;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;

@@ -1,10 +1,10 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.EventLoop;

@@ -4,9 +4,9 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.EpochLease;
-import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
+import io.epochstore.node.membership.NodeContext;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -9,11 +9,11 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
-import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
-import io.epochstore.store.index.CopyState;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.ReadResult;
+import io.epochstore.store.index.CopyState;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 

@@ -9,11 +9,11 @@ import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
-import io.epochstore.store.index.CopyState;
+import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.WriteResult;
+import io.epochstore.store.index.CopyState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

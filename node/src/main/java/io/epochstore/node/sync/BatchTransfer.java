@@ -5,8 +5,8 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.message.Response.Blob;
 import io.epochstore.core.message.Response.Blobs;
 import io.epochstore.core.message.SyncRequest.FetchBlobs;
-import io.epochstore.store.index.CopyState;
 import io.epochstore.store.WriteResult;
+import io.epochstore.store.index.CopyState;
 import java.util.List;
 import java.util.function.Consumer;
 

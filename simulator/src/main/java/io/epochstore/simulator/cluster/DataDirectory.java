@@ -1,8 +1,8 @@
 package io.epochstore.simulator.cluster;
 
-import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.core.Digest;
 import io.epochstore.store.BlobStore;
+import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.store.SegmentStore;
 import io.epochstore.store.StoreExecutors;
 import io.epochstore.store.StoreOptions;
@@ -165,8 +165,7 @@ public final class DataDirectory {
         // After a power loss, a damaged record that no checkpoint lists looks like a torn write.
         long sequenceLimit =
                 damagedDigests.isEmpty() || disk.getLockId().equals(firstLockId) ? Long.MAX_VALUE : readSequenceLimit();
-        BlobStore opened = SegmentStore.open(
-                disk, loop, StoreExecutors.of(executor), createStoreOptions(nodeName));
+        BlobStore opened = SegmentStore.open(disk, loop, StoreExecutors.of(executor), createStoreOptions(nodeName));
         store = opened;
 
         storeId = opened.getStoreId();

@@ -1,8 +1,8 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
-import io.epochstore.core.FileRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;

@@ -1,10 +1,10 @@
 package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
-import io.epochstore.core.FileRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

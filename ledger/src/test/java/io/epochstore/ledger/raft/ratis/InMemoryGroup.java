@@ -4,9 +4,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
