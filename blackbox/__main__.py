@@ -14,7 +14,7 @@ from blackbox.checks.promises import check_record
 from blackbox.checks.record import Record
 from blackbox.endpoint import Endpoint
 from blackbox.events import EventLog, get_time, read_events
-from blackbox.local.cluster import LocalCluster
+from blackbox.local.cluster import SHORT_RUN_OPTION, LocalCluster
 from blackbox.local.faults import FAULTS_BY_NAME, draw_faults
 from blackbox.local.injector import RECOVERY_TIMEOUT_SECONDS
 from blackbox.local.load import start_load
@@ -25,8 +25,6 @@ from blackbox.suite import SKIPPED_EXIT_CODE, get_default_job_count, run_suite
 from blackbox.workload.recorder import OPERATION_INTERVAL_SECONDS, Recorder
 
 SCENARIO_REQUEST_INTERVAL_SECONDS = 0.1
-# The optimizing compiler costs more CPU time than it saves in a short run.
-SCENARIO_JVM_OPTION = "--jvm-option=-XX:TieredStopAtLevel=1"
 
 
 def run_tests(arguments):
@@ -39,7 +37,7 @@ def run_scenario(arguments):
     if scenario.needs_firewall and not cluster.firewall:
         print(f"blackbox: {arguments.name} needs root, nftables and iproute2", file=sys.stderr)
         return SKIPPED_EXIT_CODE
-    with start_cluster(cluster, 0, [f"--nodes={scenario.node_count}", SCENARIO_JVM_OPTION]) as record_path:
+    with start_cluster(cluster, 0, [f"--nodes={scenario.node_count}", SHORT_RUN_OPTION]) as record_path:
         options = {"has_operators": False, "timeout_seconds": arguments.timeout}
         record_local_run(cluster, [scenario.run], record_path, SCENARIO_REQUEST_INTERVAL_SECONDS, **options)
     return print_report([record_path], clock_error_seconds=0)

@@ -13,6 +13,8 @@ from blackbox.endpoint import Endpoint
 
 EXIT_TIMEOUT_SECONDS = 60
 START_OPTIONS = ("--partitions", "64", "--heap", "384m", "--set", "down_timeout=3s", "--set", "repair_delay=15s")
+# The optimizing compiler costs more CPU time than it saves in a short run.
+SHORT_RUN_OPTION = "--jvm-option=-XX:TieredStopAtLevel=1"
 # As in `cluster start`, since the processes share one machine's memory.
 SHARED_MACHINE_JVM_OPTIONS = ("-XX:-AlwaysPreTouch", "-XX:-UseTransparentHugePages")
 

@@ -60,8 +60,13 @@ def _isolate_process(injector, name):
 
 @contextlib.contextmanager
 def _block_rpc_port(injector, name):
+    def is_reported():
+        checks = injector.get_fresh("/v1/cluster")["checks"]
+        return any(name in check["nodes"] for check in checks) or injector.get_state(name) != "ACTIVE"
+
     with injector.cluster.block_rpc_port(name):
-        wait_until(lambda: injector.get_node(name)["health"] != "UP", random.choice((0, SETUP_TIMEOUT_SECONDS)))
+        if random.random() < 0.7:
+            injector.expect(f"a health check names {name}", is_reported, promise="true-status")
         yield
 
 

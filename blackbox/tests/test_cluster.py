@@ -16,7 +16,7 @@ from blackbox.checks.promises import check_record
 from blackbox.checks.record import Record
 from blackbox.events import EventLog, read_events
 from blackbox.local import faults
-from blackbox.local.cluster import LocalCluster
+from blackbox.local.cluster import SHORT_RUN_OPTION, LocalCluster
 from blackbox.local.run import record_local_run
 from blackbox.tests import defective_proxy
 from blackbox.workload.blobs import create_blob
@@ -39,7 +39,7 @@ class ClusterTestCase(unittest.TestCase):
         cls.directory = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory())).resolve()
         cls.cluster = LocalCluster(pathlib.Path(os.environ["EPOCHSTORE_INSTALLATION"]), cls.directory / "cluster")
         cls.addClassCleanup(cls.cluster.kill_all)
-        cls.cluster.create(int(os.environ.get("EPOCHSTORE_BASE_PORT", 0)), "--nodes", "4")
+        cls.cluster.create(int(os.environ.get("EPOCHSTORE_BASE_PORT", 0)), "--nodes", "4", SHORT_RUN_OPTION)
 
     def setUp(self):
         # A thread's connection is closed by the garbage collector.
