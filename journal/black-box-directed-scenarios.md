@@ -10,7 +10,7 @@ promises. The rules that judge a record were mostly sound: given the new scenari
 |---|---|---|
 | One fault at a time, each followed by recovery. A node's disk was reverted only after all sets had settled | An old disk beside a stopped holder; an old ledger disk under a partition; a restart in a minority | Faults overlap, and disks are reverted during operations |
 | Targets were drawn uniformly. Three nodes were cut off only at random, and nothing else happened meanwhile | Three isolated replicas that answer "absent" | Faults aim at one replica set |
-| `damage_all_copies` read each blob before the new upload, which made the damage known | An acknowledged upload that stores nothing | Most blobs are not read first, and the files are checked at the acknowledgment |
+| `damage_all_copies` read each blob before the new upload, and the scrub passes over so little data in seconds. Either made the damage known | An acknowledged upload that stores nothing | The scrub is off, most blobs are not read first, and the files are checked at the acknowledgment |
 | The damage faults restored the bytes themselves, and never restarted or retired a node | Missing repair, a released last copy, dropped records | Corrupt bytes stay, and the product must restore 3 intact copies |
 | Copy counts came from the product: `holders` from its index, and `min_live_copies` as the sign of recovery | Wrong counts for full and unreachable nodes | The check hashes the records in the files |
 | `declare-loss` and `node patch` were excluded, and advice was never run | Stale misses after a declaration; a declaration that outlives an upload | A declaration excuses only blobs with no intact copy, until their next upload |
@@ -36,3 +36,5 @@ promises. The rules that judge a record were mostly sound: given the new scenari
   reports 213 blobs with 3 copies, and the disks have 93.
 - The first `duplicate_node` reported 1,297 blobs with 3 copies against 786 on the disks. The check had omitted the second process's
   directory, which it now reads too.
+- The first random runs on 0.1.0 passed all of their 8 faults. In `block_rpc_port`, the copy counts were probably low for other reasons, such as
+  the operators' maintenance, so that fault now requires a health check that names the node. In `damage_all_copies`, the scrub was on.

@@ -1,4 +1,7 @@
-"""Faults that corrupt several copies of the same blobs in the files of running nodes."""
+"""Faults that corrupt several copies of the same blobs in the files of running nodes.
+
+The scrub is off, since on so little data it would find the damage within seconds.
+"""
 
 import random
 
@@ -12,7 +15,7 @@ READ_ROUND_COUNT = 4
 
 def damage_two_copies(injector):
     """One intact copy must serve every read, also after a drain that has met the damaged ones."""
-    with injector.take_exclusive_control():
+    with injector.take_exclusive_control(), injector.change_settings(scrub_rate="0"):
         partition = Partition(injector)
         blobs = partition.save_replicated_blobs(BLOB_SIZES)
         with injector.record_fault("damage_two_copies", [], faulty_copy_count=2):
@@ -25,7 +28,7 @@ def damage_two_copies(injector):
 
 def damage_all_copies(injector):
     """Reads may fail, but not be wrong. An upload saves a blob again, whether or not a read has found the damage."""
-    with injector.take_exclusive_control():
+    with injector.take_exclusive_control(), injector.change_settings(scrub_rate="0"):
         partition = Partition(injector)
         blobs = partition.save_replicated_blobs(BLOB_SIZES)
         with injector.record_fault("damage_all_copies", partition.replica_names, faulty_copy_count=REPLICA_COUNT):

@@ -178,6 +178,8 @@ def _combine_faults(injector, fault_type, component, faulty_copy_count=0, has_un
     names = list(components)
     with injector.record_fault(fault_type, names, faulty_copy_count) as details, contextlib.ExitStack() as stack:
         details["components"] = {name: component.__name__ for name, component in components.items()}
+        if has_undetected_damage:
+            stack.enter_context(injector.change_settings(scrub_rate="0"))
         executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(MAX_CONCURRENT_REQUEST_COUNT))
         if operation_type := random.choice((None, "drain", "maintenance")):
             moved_names = [random.choice(partition.replica_names)]
