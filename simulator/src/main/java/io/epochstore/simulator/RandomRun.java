@@ -43,6 +43,7 @@ final class RandomRun {
             new StatusAudit(cluster, simulation.checkers, simulation.operator).auditSteadyState(injector::isReachable);
         }
         injector.endFaults(_ -> true);
+        simulation.checkers.savedBlobs().countDoubleFailures();
         simulation.recoverAndAudit(workload::isIdle);
     }
 }

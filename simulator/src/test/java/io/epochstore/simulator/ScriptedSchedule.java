@@ -110,6 +110,7 @@ final class ScriptedSchedule {
             machines.put(machine.getName(), machine);
             machine.getDirectory().takeBackup();
         }
+        cluster.beginDisturbance();
         Runnable removeFilter = environment.addFilter(this::isHeldBack);
         for (String step : steps.split(",", -1)) {
             environment.trace(() -> "step " + step.strip());

@@ -17,9 +17,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SeededDefectTest {
     /** Runs inside the patched class loader, so it shares only JDK types with the test. */
     public static final class Search implements Function<Optional<String>, Optional<String>> {
-        private static final int MAX_SEED_COUNT = 1000;
+        /** The rarest defect violates an invariant in about 1 of 200 seeds. */
+        private static final int MAX_SEED_COUNT = 4000;
 
-        /** Returns the first violation of a safety invariant in the named schedule or, without one, in the seeds. */
+        /** Returns a violation of a safety invariant in the named schedule or, without one, in the seeds. */
         @Override
         public Optional<String> apply(Optional<String> scheduleName) {
             if (scheduleName.isPresent()) {
@@ -27,9 +28,10 @@ class SeededDefectTest {
                 return describeViolation("'" + scheduleName.get() + "'", ScriptedSchedule.runSchedule(steps, null));
             }
             return LongStream.range(0, MAX_SEED_COUNT)
+                    .parallel()
                     .mapToObj(seed -> describeViolation("seed " + seed, RunResult.runSeed(seed, null)))
                     .flatMap(Optional::stream)
-                    .findFirst();
+                    .findAny();
         }
 
         /** A patch could crash or stall the cluster by accident, which would say nothing about the checks. */

@@ -20,6 +20,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.OperationState;
@@ -127,15 +128,32 @@ class SituationTest {
 
     @Test
     void deadNodeCanBeRetiredOnceTheOtherCrashedReplicaHasRestarted() {
-        List<StorageMachine> crashed = List.of(victim, others.getFirst());
-        crashed.forEach(machine -> machine.stop(StorageMachine.StopKind.KILL));
-        runFor(Duration.ofSeconds(20));
+        StorageMachine peer = others.getFirst();
+        victim.stop(StorageMachine.StopKind.KILL);
+        runFor(Duration.ofSeconds(13));
+        peer.stop(StorageMachine.StopKind.KILL);
         assertThat(submitOperation(OperationType.RETIRE).state()).isEqualTo(OperationState.REFUSED);
 
-        crashed.getLast().start();
+        peer.start();
         runFor(Duration.ofSeconds(10));
 
         assertThat(submitOperation(OperationType.RETIRE).state()).isEqualTo(OperationState.RUNNING);
+        waitForState(NodeState.RETIRED);
+    }
+
+    @Test
+    void nodeThatDiesAsAPeerCrashesIsRetiredOnlyAfterItsDeclaredLoss() {
+        victim.destroy();
+        others.getFirst().restart();
+        runFor(Duration.ofSeconds(30));
+        assertThat(submitOperation(OperationType.RETIRE).blockers())
+                .extracting(Blocker::code)
+                .contains(Blocker.Code.NO_COVER);
+
+        assertThat(submitOperation(OperationType.DECLARE_LOSS).state()).isEqualTo(OperationState.RUNNING);
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(submitOperation(OperationType.RETIRE).state()).isNotEqualTo(OperationState.REFUSED);
         waitForState(NodeState.RETIRED);
     }
 

@@ -122,13 +122,13 @@ public final class LedgerChecker implements ClusterListener {
         ReplicaSet gate = replacedSets.put(
                 partition, new ReplicaSet(oldSet.nodeId0(), oldSet.nodeId1(), oldSet.nodeId2(), 0, map.epoch(), 0));
         Invariant.REPLACEMENT_GATE.require(
-                replacedCount == 1 && (gate == null || passGate(map, partition, gate)),
+                replacedCount == 1 && (gate == null || passGate(map, gate)),
                 () -> "replacedCount=%d after gate=%s in %s"
                         .formatted(replacedCount, gate, Traces.formatAssignment(map, partition)));
     }
 
     /** An operator's declaration opens a gate whose members have all failed. */
-    private boolean passGate(ClusterMap map, int partition, ReplicaSet gate) {
+    private boolean passGate(ClusterMap map, ReplicaSet gate) {
         List<NodeInfo> members = gate.listNodeIds().stream().map(map::getNode).toList();
         if (members.stream().anyMatch(node -> adoptedEpochs.getOrDefault(node.name(), 0L) >= gate.endEpoch())) {
             return true;

@@ -83,6 +83,13 @@ public final class SavedBlobs implements ClusterListener {
                 .toList();
     }
 
+    /** Adds the blobs whose faults exceed the failure model to the coverage report. */
+    public void countDoubleFailures() {
+        savedByDigest.values().stream()
+                .filter(SavedBlob::exceedsFailureModel)
+                .forEach(_ -> cluster.environment.countPath("blob.double_failure"));
+    }
+
     public boolean isSavedInEpoch(Digest digest, long epoch) {
         return savedWrites.contains(new Write(digest, epoch));
     }

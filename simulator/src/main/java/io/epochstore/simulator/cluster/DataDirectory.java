@@ -170,7 +170,10 @@ public final class DataDirectory {
 
         storeId = opened.getStoreId();
         for (Digest digest : closedDigests) {
-            if (hasCopy(digest)) {
+            // Even then the store may list the blob, by an older record that the torn one had replaced.
+            boolean mayLookTorn =
+                    damagedDigests.contains(digest) && damagedSequences.getOrDefault(digest, 0L) >= sequenceLimit;
+            if (hasCopy(digest) && !mayLookTorn) {
                 continue;
             }
             Invariant.DURABLE_COPY.require(
@@ -179,9 +182,7 @@ public final class DataDirectory {
             boolean isReported =
                     opened.listLostPartitions().contains(cluster.getMap().getPartition(digest));
             Invariant.DAMAGE_IS_NOT_ABSENCE.require(
-                    isReported
-                            || (damagedDigests.contains(digest)
-                                    && damagedSequences.getOrDefault(digest, 0L) >= sequenceLimit),
+                    isReported || mayLookTorn,
                     () -> "%s dropped its record of %s, and reports no loss".formatted(nodeName, digest));
             if (!damagedDigests.contains(digest)) {
                 destructionNanos.put(digest, environment.readNanos());
