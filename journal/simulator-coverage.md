@@ -1,0 +1,60 @@
+# Why random runs missed wrong answers
+
+Release 0.1.0 passed 60,000 seeds, while directed scenarios on real processes broke each of the five promises.
+
+## Causes
+
+| Missed fault | Cause in the simulator |
+|---|---|
+| "Not found" after one old disk and one `FAILED` node | The checker treated `FAILED` as the loss of a copy, as the protocol did, so it excused exactly this case. It excused 67,974 blobs in 60,000 seeds, and nobody asked why so many. |
+| Isolated replicas answer "not found" | A seed had found the variant with a wrong declaration, and it got an exemption in the checker and a sentence in the manual. The network identified processes by name, so one name could not run twice. |
+| Corrupt copies acknowledge a write, or confirm a release | "Holds a copy" asked the store's index, and bits flipped on only one machine. |
+| Records dropped at recovery give "not found" | One flipped bit switched off that machine's recovery check, and permitted "not found" for every lost blob of the run. |
+| A declared digest stays lost after a new upload | Digests were declared only after the faults had stopped: 31 times in 60,000 seeds. |
+| The last copy is retired with a drained node | The admission check looked only at the partitions that the map assigned to the node, as the product did. |
+| False copy counts and advice | Nothing checked a view. The recovery phase decided on declarations from its own knowledge. |
+| Unreadable files, a blocked port | No such faults. |
+
+Most of these are one mistake: the checker took its facts from the product, or repeated its assumption.
+
+## Choices
+
+**Copies are found in the device's bytes.** `RecordInspector` compares records with the content that was written. Using the
+store's scanner would have shared its defects. A copy must also be indexed, since released records stay on the disk for a while.
+
+**Faults are counted per blob.** The failure model permits "not found" after any two faulty copies. Checking only that would
+have been weaker than before, so the checker still requires every guarantor to be faulty. One addition was needed: a cover may
+omit a `FAILED` node once two others have synced, so two old disks defeat an intact `FAILED` guarantor.
+
+**Faults are aimed.** The table gives the seeds with a violation, per 1,000, with one fix reverted. The first column aims only
+victims and timing at one partition. The second adds modes that open a window first. The third adds the changes listed
+below. The first two columns are from 1,000 seeds, and the third from 1,500, counting only the seeds of the most relevant mode.
+
+| Reverted fix | Target partition | Modes | Final |
+|---|---|---|---|
+| A cover omits any `FAILED` member | 2 | 1 | 5 |
+| A duplicate is not verified | 38 | | |
+| A release is confirmed from the index | 3 | 3 | 13 |
+| A miss needs no lease | 4 | 10 | |
+| Lost records are not registered | 10 | | |
+| Reads ignore former holders | 0 | 0 | 7 |
+| A retirement ignores held copies | 2 | | 35 |
+| A declaration outlives an upload | | | 5 |
+
+- Checking every cover at each commit helped more than aiming did. A false "not found" no longer needs a read in the window.
+- The first release check excused any damage since the set began, which is exactly the case of a drain that is resumed later.
+  It now excuses only damage after the first request for a confirmation.
+- No seed found reads that ignore former holders. Two guesses changed nothing: that overlapping kills ended each other, and
+  that faults began before the drain could. Both were true, but the cause was that every simulated client had all nodes as seeds,
+  and a stalled read asks its seeds.
+
+## What the new checks found
+
+- Status advised declaring digests lost that had intact copies, because a node kept reporting a failed fetch after it had
+  left the partition, or only its current set.
+- Status reported one live copy of a blob that had none: in a partition without a cover, and in one whose only listed copy
+  was damaged.
+
+Four early violations were the checker's own. It now accepts a second acknowledgment within one client operation without a second
+verification, records that are unreadable at a start and reported as lost, damage that looks like a torn write after a
+power loss, and a retired node that keeps running until it is restarted.
