@@ -17,7 +17,7 @@ public enum ErrorCode {
     DIGEST_MISMATCH,
     TOO_LARGE,
     NO_SPACE,
-    /** A queue is full, and the request was not started. */
+    /** The request was shed, and nothing of it was started. */
     OVERLOADED,
     UNREACHABLE,
     TIMEOUT,
@@ -33,5 +33,7 @@ public enum ErrorCode {
     /** The process has registered, and waits for the epoch leases of its predecessors to expire (P1). */
     STARTING,
     /** The two processes have no version in common. The message names both. */
-    INCOMPATIBLE_VERSION
+    INCOMPATIBLE_VERSION,
+    /** The request's deadline passed before it was started. A transport reports this to its caller as {@link #TIMEOUT}. */
+    EXPIRED
 }

@@ -1,0 +1,49 @@
+package io.epochstore.core.admission;
+
+import io.epochstore.core.codec.Tag;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.SyncRequest;
+import java.util.Arrays;
+
+/** How a server admits a request. It follows from the request's tag, and so is known before the request is decoded. */
+public enum RequestClass {
+    /** Never expires and is never shed, since healthy nodes would then look silent, or could not learn the map. */
+    CONTROL,
+    /** A small request that stores nothing. */
+    QUERY,
+    /** Has a share of its own, so that writes that wait for the disk leave memory for the same client's reads. */
+    WRITE,
+    /** A step of a large transfer. It waits for memory instead of being refused. */
+    TRANSFER;
+
+    private static final RequestClass[] CLASSES_BY_TAG = new RequestClass[256];
+
+    static {
+        Arrays.fill(CLASSES_BY_TAG, QUERY);
+        CONTROL.assignTypes(
+                Request.GetMap.class,
+                Request.AnnounceMap.class,
+                Request.Ping.class,
+                Request.PingPeer.class,
+                Request.RaiseMark.class,
+                Request.GetInventory.class,
+                Request.MemberCall.class,
+                BlobRequest.GetFreshEpoch.class);
+        CONTROL.assignTypes(LedgerRequest.class.getPermittedSubclasses());
+        WRITE.assignTypes(BlobRequest.Put.class, BlobRequest.Commit.class, BlobRequest.Forward.class);
+        TRANSFER.assignTypes(BlobRequest.Read.class, BlobRequest.StageChunk.class, SyncRequest.FetchBlobs.class);
+    }
+
+    /** Returns the class of the request whose encoding starts with {@code tag}. */
+    public static RequestClass forTag(byte tag) {
+        return CLASSES_BY_TAG[Byte.toUnsignedInt(tag)];
+    }
+
+    private void assignTypes(Class<?>... requestTypes) {
+        for (Class<?> requestType : requestTypes) {
+            CLASSES_BY_TAG[requestType.getAnnotation(Tag.class).value()] = this;
+        }
+    }
+}
