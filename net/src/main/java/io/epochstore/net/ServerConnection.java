@@ -6,8 +6,6 @@ import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.BlobRequest.CheckDigests;
-import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
@@ -224,7 +222,6 @@ final class ServerConnection extends FramedConnection {
         } catch (VersionException e) {
             writeResponse(requestId, new Failure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage())));
         }
-        PayloadCarrier.visitPayloads(response, Payload::release);
     }
 
     private void writeStatus(@Nullable Failure failure) {
@@ -292,8 +289,8 @@ final class ServerConnection extends FramedConnection {
 
     private static Role getRequiredRole(Request request) {
         return switch (request) {
-            case ReadInline _, Read _, CheckDigests _, GetFreshEpoch _, GetMap _, Ping _ -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
+            case BlobRequest _, GetMap _, Ping _ -> Role.READ;
             case SyncRequest _,
                     LedgerRequest _,
                     Request.MemberCall _,

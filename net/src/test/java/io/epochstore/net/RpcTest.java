@@ -257,7 +257,6 @@ class RpcTest {
             FileRange range = new FileRange(
                     channel, references, position, content.length, new Payload(content).computeChecksum());
             Endpoint server = fixture.startServer((_, responder) -> {
-                references.retain();
                 responder.accept(new Content(1, content.length, new Payload(range)));
             });
             assertThat(((Content) fixture.pingServer(server)).bytes()).isEqualTo(content);
@@ -284,9 +283,10 @@ class RpcTest {
             waitUntil(() -> heldResponders.size() == requestCount);
 
             // The wrong checksum makes the client disconnect at the first response.
-            references.retain(requestCount);
-            fixture.serverLoop.execute(() -> heldResponders.forEach(
-                    responder -> responder.accept(new Content(1, Limits.CHUNK_BYTES, new Payload(range)))));
+            Response response = new Content(1, Limits.CHUNK_BYTES, new Payload(range));
+            CompletableFuture.runAsync(
+                            () -> heldResponders.forEach(responder -> responder.accept(response)), fixture.serverLoop)
+                    .join();
 
             waitUntil(() -> references.refCnt() == 1);
         }

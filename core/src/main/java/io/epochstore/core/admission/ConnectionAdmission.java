@@ -1,9 +1,7 @@
 package io.epochstore.core.admission;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
@@ -36,7 +34,6 @@ public final class ConnectionAdmission {
         /** Passes an admitted request to the server's handler. */
         void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder);
 
-        /** Sends {@code response}, and takes over its payloads. */
         void sendResponse(long requestId, Response response);
 
         /** Asks for the header that was {@link Verdict#DEFERRED} to be offered again. */
@@ -106,7 +103,7 @@ public final class ConnectionAdmission {
         return Verdict.ADMITTED;
     }
 
-    /** Starts the admitted request, now or when there is memory for its response. The caller keeps its payload references. */
+    /** Starts the admitted request, now or when there is memory for its response. */
     public void startRequest(long requestId, Request request) {
         int byteCount = isBodyReserved ? requestBytes : requestBytes + estimateResponseBytes(request);
         MemoryAccount account = memory.selectAccount(requestClass, byteCount);
@@ -218,12 +215,11 @@ public final class ConnectionAdmission {
     private void dispatchRequest(
             long requestId, Request request, long requestDeadlineNanos, MemoryAccount account, int byteCount) {
         requestCount++;
-        PayloadCarrier.visitPayloads(request, Payload::retain);
+
         connection.dispatchRequest(requestId, request, requestDeadlineNanos, response -> {
             requestCount--;
             // The response is charged first, so that no waiter is granted the memory that it occupies.
             connection.sendResponse(requestId, response);
-            PayloadCarrier.visitPayloads(request, Payload::release);
             account.release(byteCount);
         });
     }

@@ -34,6 +34,14 @@ public interface DiskFile extends Closeable {
         return null;
     }
 
+    /**
+     * As {@link #findCachedRange}, but does not touch the bytes after {@code header}, so the range has no checksum. Safe on an
+     * event loop.
+     */
+    default @Nullable FileRange findUnverifiedRange(long position, byte[] header, int length) {
+        return null;
+    }
+
     /** As {@link #read}, but returns false if that would wait for the device or fail. */
     boolean tryReadCached(long position, byte[]... parts);
 

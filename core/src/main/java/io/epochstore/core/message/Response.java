@@ -59,9 +59,19 @@ public sealed interface Response {
     @Tag(8)
     record PeerPinged(@Nullable Failure failure) implements Response {}
 
-    /** Bytes of a blob whose whole size is {@code size}. */
+    /**
+     * Bytes of a blob whose whole size is {@code size}.
+     *
+     * @param storedChecksum the CRC32C that the bytes had when they were written, if the node has left their verification to
+     *     the reader
+     */
     @Tag(10)
-    record Content(long epoch, long size, Payload payload) implements Response, PayloadCarrier {
+    record Content(long epoch, long size, @Nullable Integer storedChecksum, Payload payload)
+            implements Response, PayloadCarrier {
+        public Content(long epoch, long size, Payload payload) {
+            this(epoch, size, null, payload);
+        }
+
         public Content(long epoch, long size, byte[] bytes) {
             this(epoch, size, new Payload(bytes));
         }
@@ -99,6 +109,10 @@ public sealed interface Response {
     /** Two members have acknowledged a forwarded write in {@code epoch}. */
     @Tag(15)
     record Saved(long epoch, boolean wasPresent) implements Response {}
+
+    /** The node has written an upload's bytes below {@code stagedOffset}, and invites those below {@code grantedOffset}. */
+    @Tag(16)
+    record UploadWindow(long stagedOffset, long grantedOffset) implements Response {}
 
     /** One page for each cursor of the request, in order. */
     @Tag(20)
