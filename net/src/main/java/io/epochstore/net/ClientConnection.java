@@ -300,7 +300,7 @@ final class ClientConnection extends FramedConnection {
             return;
         }
         new Bootstrap()
-                .group(hasSocketThread ? loop.getSocketThreads() : loop.getNettyLoop())
+                .group(hasSocketThread ? loop.selectSocketThread(Lane.STREAM) : loop.getNettyLoop())
                 .channel(NettyEventLoop.getSocketChannelType())
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyDatagramTransport implements DatagramTransport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyDatagramTransport.class);
 
-    /** Bounds the datagrams that wait for a slow host name lookup. */
+    /** Bounds the datagrams that wait for the first lookup of a host name. */
     private static final int MAX_UNRESOLVED_DATAGRAMS = 1024;
 
     private final NettyEventLoop loop;
@@ -55,17 +56,22 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
             throw new IllegalArgumentException(
                     "payload has %d bytes, limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
         }
-        if (unresolvedDatagramCount >= MAX_UNRESOLVED_DATAGRAMS) {
-            return;
-        }
         byte[] datagram = envelope.wrapPayload(payload);
-        unresolvedDatagramCount++;
-        loop.resolveAddress(target, address -> {
-            unresolvedDatagramCount--;
-            if (!address.isUnresolved() && channel.isWritable()) {
-                channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
-            }
-        });
+        InetAddress knownAddress = loop.getResolver().findAddress(target.host());
+        if (knownAddress != null) {
+            writeDatagram(datagram, new InetSocketAddress(knownAddress, target.port()));
+        } else if (unresolvedDatagramCount < MAX_UNRESOLVED_DATAGRAMS) {
+            unresolvedDatagramCount++;
+            loop.resolveAddress(target, address -> {
+                unresolvedDatagramCount--;
+                writeDatagram(datagram, address);
+            });
+        }
+    }
+
+    @Override
+    public void prefetchAddress(Endpoint target) {
+        loop.getResolver().prefetchHost(target.host());
     }
 
     @Override
@@ -77,6 +83,12 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
     public void close() {
         if (channel.isOpen()) {
             channel.close();
+        }
+    }
+
+    private void writeDatagram(byte[] datagram, InetSocketAddress address) {
+        if (!address.isUnresolved() && channel.isWritable()) {
+            channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
         }
     }
 

@@ -3,8 +3,10 @@ package io.epochstore.net;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,12 +19,16 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -33,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +53,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final int WORKER_THREAD_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
     private static final int SOCKET_THREAD_COUNT = ReplicaSet.SIZE;
-    private static final int RESOLVER_THREAD_COUNT = 4;
+
     private static final long THREAD_KEEP_ALIVE_SECONDS = 30;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
@@ -54,12 +61,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final IoEventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
     private final ExecutorService workers;
-    private final ExecutorService resolvers;
+    private final HostResolver resolver;
+    private final LoopDelayMeter delayMeter;
+    private final Set<Runnable> closeListeners = new LinkedHashSet<>();
+    private final Map<Lane, Integer> socketCountsByLane = new ConcurrentHashMap<>();
     private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RandomGenerator random =
             new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
 
-    private @Nullable IoEventLoopGroup socketThreads;
+    private @Nullable List<io.netty.channel.EventLoop> socketThreads;
+    private volatile boolean hasSocketThreads = true;
 
     /**
      * Creates a loop.
@@ -68,12 +79,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      *     a programmer error, so a server logs it and halts.
      */
     public NettyEventLoop(String threadName, Consumer<Throwable> uncaughtExceptionHandler) {
+        this(threadName, uncaughtExceptionHandler, HostResolver.SHARED);
+    }
+
+    NettyEventLoop(String threadName, Consumer<Throwable> uncaughtExceptionHandler, HostResolver resolver) {
+        this.resolver = resolver;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         this.threadName = threadName;
         group = createGroup(threadName, 1);
         nettyLoop = group.next();
         workers = createPool("worker-" + threadName, WORKER_THREAD_COUNT);
-        resolvers = createPool("resolver-" + threadName, RESOLVER_THREAD_COUNT);
+        var threadLoop = (SingleThreadEventLoop) nettyLoop;
+        delayMeter = new LoopDelayMeter(threadLoop);
+        threadLoop.addShutdownHook(() -> List.copyOf(closeListeners).forEach(this::runGuarded));
     }
 
     static Class<? extends ServerSocketChannel> getServerChannelType() {
@@ -93,16 +111,57 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return nettyLoop;
     }
 
-    /** Returns threads for sockets whose traffic would saturate the loop. They end after it. Called on the loop. */
+    /** Returns how long input now waits for this loop. Called on the loop, for each read from a socket. */
+    public long getQueueDelayNanos() {
+        return delayMeter.getDelayNanos();
+    }
+
+    /** Makes the loop serve its bulk connections itself. That saves a hand-off on a loop that has no small requests to delay. */
+    public void keepSocketsOnLoop() {
+        hasSocketThreads = false;
+    }
+
+    /**
+     * Returns the thread that reads, writes and encrypts for a new connection. Each lane takes the socket threads in turn, so the
+     * streams of one upload never share one. May be called from any thread.
+     */
+    io.netty.channel.EventLoop selectSocketThread(Lane lane) {
+        if (lane == Lane.INTERACTIVE || !hasSocketThreads) {
+            return nettyLoop;
+        }
+        return getSocketThreads()
+                .get(Math.floorMod(socketCountsByLane.merge(lane, 1, Integer::sum), SOCKET_THREAD_COUNT));
+    }
+
+    /** The threads end after the loop. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    IoEventLoopGroup getSocketThreads() {
+    private synchronized List<io.netty.channel.EventLoop> getSocketThreads() {
         if (socketThreads == null) {
-            IoEventLoopGroup threads = createGroup(threadName + "-socket", SOCKET_THREAD_COUNT);
+            IoEventLoopGroup threads = createGroup("socket-" + threadName, SOCKET_THREAD_COUNT);
             group.terminationFuture()
                     .addListener(_ -> threads.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-            socketThreads = threads;
+            socketThreads = Stream.<io.netty.channel.EventLoop>generate(threads::next)
+                    .limit(SOCKET_THREAD_COUNT)
+                    .toList();
         }
         return socketThreads;
+    }
+
+    Executor getWorkers() {
+        return workers;
+    }
+
+    HostResolver getResolver() {
+        return resolver;
+    }
+
+    /** Has {@code listener} run on the loop when that closes. Called on the loop. */
+    void addCloseListener(Runnable listener) {
+        closeListeners.add(listener);
+    }
+
+    void removeCloseListener(Runnable listener) {
+        closeListeners.remove(listener);
     }
 
     public boolean isInLoop() {
@@ -158,11 +217,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     /** Passes the address of {@code endpoint} to {@code callback} on the loop. It is unresolved if the lookup failed. */
     void resolveAddress(Endpoint endpoint, Consumer<InetSocketAddress> callback) {
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
-        if (literal != null) {
-            execute(() -> callback.accept(new InetSocketAddress(literal, endpoint.port())));
+        Consumer<@Nullable InetAddress> deliverAddress = address -> execute(() -> callback.accept(
+                address == null
+                        ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port())
+                        : new InetSocketAddress(address, endpoint.port())));
+        InetAddress knownAddress = resolver.findAddress(endpoint.host());
+        if (knownAddress == null) {
+            resolver.awaitLookup(endpoint.host(), deliverAddress);
         } else {
-            offloadTo(resolvers, () -> new InetSocketAddress(endpoint.host(), endpoint.port()), callback);
+            deliverAddress.accept(knownAddress);
         }
     }
 
@@ -175,10 +238,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             group.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
         workers.shutdown();
-        resolvers.shutdown();
     }
 
-    private static IoEventLoopGroup createGroup(String threadName, int threadCount) {
+    static IoEventLoopGroup createGroup(String threadName, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
@@ -200,7 +262,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    private static ExecutorService createPool(String threadName, int threadCount) {
+    static ExecutorService createPool(String threadName, int threadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,

@@ -9,5 +9,8 @@ public interface DatagramTransport {
 
     void sendDatagram(Endpoint target, byte[] payload);
 
+    /** Resolves the host name of {@code target} ahead of its first use, which may fall into a DNS outage. */
+    default void prefetchAddress(Endpoint target) {}
+
     void setReceiver(Consumer<byte[]> receiver);
 }

@@ -1,0 +1,44 @@
+package io.epochstore.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.RejectedExecutionException;
+
+/** Moves an open channel to another thread without losing input. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
+public final class ChannelHandoff {
+    private ChannelHandoff() {}
+
+    /**
+     * Registers {@code channel} with {@code target}, and runs {@code onMoved} there. Input that reaches the end of the pipeline
+     * meanwhile is passed to the handlers that {@code onMoved} appends. If the channel closes first, only its close future
+     * reports that. Called on the channel's present thread.
+     */
+    public static void moveChannel(Channel channel, EventLoop target, Runnable onMoved) {
+        var holder = new InputHolder(_ -> {});
+        channel.pipeline().addLast(holder);
+        channel.deregister().addListener(_ -> {
+            if (!channel.isOpen()) {
+                return;
+            }
+            try {
+                target.execute(() -> registerChannel(channel, target, holder, onMoved));
+            } catch (RejectedExecutionException e) {
+                holder.releaseInput();
+                channel.close();
+            }
+        });
+    }
+
+    private static void registerChannel(Channel channel, EventLoop target, InputHolder holder, Runnable onMoved) {
+        target.register(channel).addListener(registration -> {
+            if (registration.isSuccess() && !target.isShuttingDown()) {
+                onMoved.run();
+                holder.replayInput();
+            } else {
+                holder.releaseInput();
+                channel.close();
+            }
+        });
+    }
+}

@@ -1,0 +1,43 @@
+package io.epochstore.net;
+
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+
+/** The connections that wait for a TLS handshake. Client addresses take turns, so a health check passes another host's storm. */
+final class HandshakeQueue<T> {
+    /** In a longer queue each client would reach the front just as it gives up, so then the newest goes first. */
+    private static final long MAX_FIFO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** For each address in turn, its connections with their arrival times. */
+    private final SequencedMap<InetAddress, SequencedMap<T, Long>> queuesByAddress = new LinkedHashMap<>();
+
+    boolean isEmpty() {
+        return queuesByAddress.isEmpty();
+    }
+
+    void addConnection(InetAddress address, T connection, long nowNanos) {
+        queuesByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>()).putIfAbsent(connection, nowNanos);
+    }
+
+    void removeConnection(InetAddress address, T connection) {
+        Map<T, Long> queue = queuesByAddress.get(address);
+        if (queue != null && queue.remove(connection) != null && queue.isEmpty()) {
+            queuesByAddress.remove(address);
+        }
+    }
+
+    /** Removes the connection whose turn it is. The queue is not empty. */
+    T removeNext(long nowNanos) {
+        Map.Entry<InetAddress, SequencedMap<T, Long>> turn = queuesByAddress.pollFirstEntry();
+        SequencedMap<T, Long> queue = turn.getValue();
+        boolean isLate = nowNanos - queue.firstEntry().getValue() >= MAX_FIFO_WAIT_NANOS;
+        T connection = (isLate ? queue.pollLastEntry() : queue.pollFirstEntry()).getKey();
+        if (!queue.isEmpty()) {
+            queuesByAddress.putLast(turn.getKey(), queue);
+        }
+        return connection;
+    }
+}
