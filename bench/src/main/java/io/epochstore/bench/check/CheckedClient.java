@@ -115,8 +115,10 @@ public final class CheckedClient {
     }
 
     private static Verdict createFailure(Reply reply, List<KnownBlob> blobs) {
-        return reply instanceof Reply.Failed(String code, String message)
-                ? new Verdict(Verdict.Status.FAILED, code, message, blobs)
-                : new Verdict(Verdict.Status.WRONG, "invalid_reply", reply.toString(), blobs);
+        return switch (reply) {
+            case Reply.Failed(String code, String message) -> new Verdict(Verdict.Status.FAILED, code, message, blobs);
+            case Reply.Shed _ -> Verdict.SHED;
+            default -> new Verdict(Verdict.Status.WRONG, "invalid_reply", reply.toString(), blobs);
+        };
     }
 }

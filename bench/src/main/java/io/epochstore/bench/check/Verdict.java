@@ -12,6 +12,10 @@ import java.util.List;
 public record Verdict(Status status, String reason, String message, List<KnownBlob> blobs) {
     public static final Verdict OK = new Verdict(Status.OK, "", "", List.of());
 
+    /** It lists no blob, so no fault permits this failure. */
+    public static final Verdict SHED =
+            new Verdict(Status.FAILED, "SHED", "the generator is at its memory limit, or behind schedule", List.of());
+
     /** A wrong answer is never acceptable; an explicit failure may be permitted. */
     public enum Status {
         OK,

@@ -3,7 +3,6 @@ package io.epochstore.bench.driver;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.common.Json;
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.ClientCredentials;
 import io.netty.buffer.Unpooled;
@@ -16,6 +15,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -34,19 +34,31 @@ public final class HttpDriver implements BlobDriver {
 
     private static final long FIRST_STALL_TIMEOUT_NANOS = 400_000_000;
     private static final long RETRY_DELAY_NANOS = 10_000_000;
+    private static final long MAX_RETRY_DELAY_NANOS = 1_500_000_000;
     private static final byte[] NO_BYTES = new byte[0];
 
     private final NettyEventLoop loop;
     private final HttpGateways gateways;
     private final @Nullable String authorization;
     private final Deque<Call> waitingCalls = new ArrayDeque<>();
+    private final LagLimiter lagLimiter = new LagLimiter();
+    private final long extraTimeoutNanos;
     private int activeCount;
     private long retryCount;
 
-    /** Creates a driver that sends requests to the present elements of {@code nodes}. */
-    public HttpDriver(NettyEventLoop loop, Supplier<List<NodeInfo>> nodes, @Nullable ClientCredentials credentials) {
+    /**
+     * Creates a driver that sends requests to the present elements of {@code urls}.
+     *
+     * @param extraTimeout is added to the deadline of each operation, and to the stall timeout of each attempt
+     */
+    public HttpDriver(
+            NettyEventLoop loop,
+            Supplier<List<String>> urls,
+            @Nullable ClientCredentials credentials,
+            Duration extraTimeout) {
+        this.extraTimeoutNanos = extraTimeout.toNanos();
         this.loop = loop;
-        this.gateways = new HttpGateways(loop, nodes, credentials);
+        this.gateways = new HttpGateways(loop, urls, credentials);
         this.authorization = credentials == null ? null : "Bearer " + credentials.getToken();
     }
 
@@ -94,11 +106,26 @@ public final class HttpDriver implements BlobDriver {
         }
     }
 
+    /** Passes the slot of a call that has ended to the oldest waiting call that is not shed. */
+    private void startWaitingCall() {
+        while (!waitingCalls.isEmpty()) {
+            Call call = waitingCalls.remove();
+            call.lagNanos = loop.readNanos() - call.submitNanos;
+            if (!lagLimiter.shouldShed(call.lagNanos - extraTimeoutNanos)) {
+                loop.execute(call::startAttempt);
+                return;
+            }
+            loop.execute(() -> call.handler.accept(Reply.SHED));
+        }
+        activeCount--;
+    }
+
     /** One operation, through all of its attempts. */
     private final class Call implements HttpConnection.Exchange {
         private final HttpMethod method;
         private final String path;
         private final long size;
+        private final long submitNanos = loop.readNanos();
         private final long deadlineNanos;
         private final Consumer<Reply> handler;
         private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream(0);
@@ -107,12 +134,13 @@ public final class HttpDriver implements BlobDriver {
         private @Nullable ContentVerifier verifier;
         private HttpGateways.@Nullable Gateway gateway;
         private int attemptCount;
+        private long lagNanos;
 
         Call(HttpMethod method, String path, long size, Consumer<Reply> handler) {
             this.method = method;
             this.path = path;
             this.size = size;
-            this.deadlineNanos = loop.readNanos() + BlobDriver.computeTimeoutNanos(size);
+            this.deadlineNanos = submitNanos + BlobDriver.computeTimeoutNanos(size) + extraTimeoutNanos;
             this.handler = handler;
         }
 
@@ -131,7 +159,10 @@ public final class HttpDriver implements BlobDriver {
             // A gateway is silent while it stores a large blob, for a time that grows with the size.
             long sizeNanos = BlobDriver.computeTimeoutNanos(size) - BlobDriver.computeTimeoutNanos(0);
             gateway.startExchange(
-                    this, Math.min(remainingNanos, FIRST_STALL_TIMEOUT_NANOS * attemptCount + sizeNanos / 2));
+                    this,
+                    Math.min(
+                            remainingNanos,
+                            FIRST_STALL_TIMEOUT_NANOS * attemptCount + sizeNanos / 2 + extraTimeoutNanos));
         }
 
         @Override
@@ -207,22 +238,21 @@ public final class HttpDriver implements BlobDriver {
         }
 
         private void retryOrFail(Reply failure) {
-            long delayNanos = 1 + RETRY_DELAY_NANOS * (attemptCount - 1) * (attemptCount - 1);
+            long delayNanos =
+                    Math.clamp(RETRY_DELAY_NANOS * (attemptCount - 1) * (attemptCount - 1), 1, MAX_RETRY_DELAY_NANOS);
             if (deadlineNanos - loop.readNanos() > delayNanos + RETRY_DELAY_NANOS) {
                 retryCount++;
                 loop.schedule(delayNanos, this::startAttempt);
             } else {
+                if (attemptCount == 1) {
+                    lagLimiter.recordMissedDeadline(lagNanos);
+                }
                 finishCall(failure);
             }
         }
 
         private void finishCall(Reply reply) {
-            Call next = waitingCalls.poll();
-            if (next == null) {
-                activeCount--;
-            } else {
-                loop.execute(next::startAttempt);
-            }
+            startWaitingCall();
             handler.accept(reply);
         }
     }

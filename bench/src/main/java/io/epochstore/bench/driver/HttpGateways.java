@@ -1,7 +1,6 @@
 package io.epochstore.bench.driver;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.ClientCredentials;
 import io.netty.bootstrap.Bootstrap;
@@ -28,25 +27,26 @@ final class HttpGateways {
     private static final long BACKOFF_NANOS = 500_000_000;
 
     private final NettyEventLoop loop;
-    private final Supplier<List<NodeInfo>> nodes;
+    private final Supplier<List<String>> urls;
     private final @Nullable ClientCredentials credentials;
     private final Map<String, Gateway> gatewaysByUrl = new HashMap<>();
     private final List<HttpConnection> connections = new ArrayList<>();
     private List<Gateway> gateways = List.of();
+    private boolean isSweepScheduled;
 
-    HttpGateways(NettyEventLoop loop, Supplier<List<NodeInfo>> nodes, @Nullable ClientCredentials credentials) {
+    HttpGateways(NettyEventLoop loop, Supplier<List<String>> urls, @Nullable ClientCredentials credentials) {
         this.loop = loop;
-        this.nodes = nodes;
+        this.urls = urls;
         this.credentials = credentials;
-        loop.execute(() -> {
-            sweepConnections();
-            loop.scheduleRepeating(SWEEP_INTERVAL_NANOS, this::sweepConnections);
-        });
     }
 
     /** Returns the gateway for the next attempt, or null if no node is available. */
     @Nullable
     Gateway chooseGateway() {
+        if (!isSweepScheduled) {
+            updateGateways();
+            scheduleSweep();
+        }
         if (gateways.size() <= 1) {
             return gateways.isEmpty() ? null : gateways.getFirst();
         }
@@ -56,17 +56,27 @@ final class HttpGateways {
         return first.activeCount <= second.activeCount ? first : second;
     }
 
+    private void scheduleSweep() {
+        isSweepScheduled = true;
+        loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepConnections);
+    }
+
+    /** Repeats only while an exchange is in progress, since one loop can have thousands of idle clients. */
     private void sweepConnections() {
         long nowNanos = loop.readNanos();
         connections.removeIf(HttpConnection::isClosed);
         List.copyOf(connections).forEach(connection -> connection.checkTimeout(nowNanos));
         updateGateways();
+        isSweepScheduled = false;
+        if (gatewaysByUrl.values().stream().anyMatch(gateway -> gateway.activeCount > 0)) {
+            scheduleSweep();
+        }
     }
 
     private void updateGateways() {
         long nowNanos = loop.readNanos();
-        List<Gateway> all = nodes.get().stream()
-                .map(node -> gatewaysByUrl.computeIfAbsent(node.profile().httpUrl(), Gateway::new))
+        List<Gateway> all = urls.get().stream()
+                .map(url -> gatewaysByUrl.computeIfAbsent(url, Gateway::new))
                 .toList();
         List<Gateway> healthy = all.stream()
                 .filter(gateway -> nowNanos - gateway.retryNanos >= 0)

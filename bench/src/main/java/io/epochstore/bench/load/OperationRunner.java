@@ -8,6 +8,7 @@ import io.epochstore.bench.check.CheckedClient;
 import io.epochstore.bench.check.OperationKind;
 import io.epochstore.bench.check.Verdict;
 import io.epochstore.bench.driver.BlobDriver;
+import io.epochstore.bench.driver.LagLimiter;
 import io.epochstore.bench.workload.Phase;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -21,11 +22,6 @@ import java.util.stream.Stream;
 public final class OperationRunner {
     private static final long OPERATION_OVERHEAD_BYTES = 1024;
     private static final long MAX_BUFFERED_BYTES = (long) Limits.CHUNK_BYTES * Limits.UPLOAD_WINDOW_CHUNKS;
-    private static final Verdict SHED = new Verdict(
-            Verdict.Status.FAILED,
-            "SHED",
-            "the generator is at its memory limit, or over 5 s behind schedule",
-            List.of());
 
     private final LoadContext context;
     private final int localIndex;
@@ -35,6 +31,7 @@ public final class OperationRunner {
     private final LoadRecorder recorder;
     private final RandomGenerator random;
     private final IdentityHashMap<Phase, BlobChooser> choosers = new IdentityHashMap<>();
+    private final LagLimiter lagLimiter = new LagLimiter();
     // Separate budgets, so that blocked writes never shed reads.
     private final MemoryBudget readBudget;
     private final MemoryBudget writeBudget;
@@ -150,8 +147,8 @@ public final class OperationRunner {
         private boolean admit(OperationKind newKind, long newSize) {
             kind = newKind;
             size = newSize;
-            if (actualStartNanos - startNanos > BlobDriver.computeTimeoutNanos(0) || getBudget().availableBytes <= 0) {
-                recorder.recordFailure(kind, startNanos, actualStartNanos, SHED);
+            if (lagLimiter.shouldShed(actualStartNanos - startNanos) || getBudget().availableBytes <= 0) {
+                recorder.recordFailure(kind, startNanos, actualStartNanos, Verdict.SHED);
                 onDone.run();
                 return false;
             }
@@ -172,6 +169,7 @@ public final class OperationRunner {
             } else if (endNanos - startNanos > BlobDriver.computeTimeoutNanos(size)) {
                 Verdict late = new Verdict(Verdict.Status.FAILED, "LATE", "answered after the timeout", blobs);
                 recorder.recordFailure(kind, startNanos, endNanos, late);
+                lagLimiter.recordMissedDeadline(actualStartNanos - startNanos);
             } else {
                 recorder.recordSuccess(kind, startNanos, endNanos);
             }

@@ -9,10 +9,10 @@ import io.epochstore.bench.event.LocalFaults;
 import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.load.Share;
 import io.epochstore.client.ClientConfig;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,7 +76,7 @@ public final class Generator implements AutoCloseable {
         Transport transport =
                 access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
         BlobDriver driver = protocol == Protocol.HTTP
-                ? new HttpDriver(loop, () -> listGateways(index), access.credentials())
+                ? new HttpDriver(loop, () -> listGatewayUrls(index), access.credentials(), Duration.ZERO)
                 : new NativeDriver(
                         loop,
                         transport,
@@ -85,11 +85,12 @@ public final class Generator implements AutoCloseable {
     }
 
     /** A local partition leaves the HTTP ports open, so an instance keeps to the nodes on its own side by itself. */
-    private List<NodeInfo> listGateways(int instanceIndex) {
+    private List<String> listGatewayUrls(int instanceIndex) {
         return observer.getMap().nodes().stream()
                 .filter(node -> node.state() != NodeState.PENDING && node.state() != NodeState.RETIRED)
                 .filter(node -> !faults.isPartitioned(instanceIndex, node.name()))
                 .filter(node -> node.isLive() || faults.isOnFarSide(instanceIndex))
+                .map(node -> node.profile().httpUrl())
                 .toList();
     }
 }

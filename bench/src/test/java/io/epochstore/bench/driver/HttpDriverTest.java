@@ -6,18 +6,13 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.NodeHealth;
-import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeProfile;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -44,9 +39,7 @@ class HttpDriverTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleExchange);
         server.start();
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
-        NodeProfile profile = new NodeProfile(new Endpoint("node-0", "127.0.0.1", 1), url, "rack", "host", 1);
-        NodeInfo node = new NodeInfo(0, profile, new UUID(0, 0), 1, 1, NodeState.ACTIVE, NodeHealth.UP, 0);
-        driver = new HttpDriver(loop, () -> List.of(node), null);
+        driver = new HttpDriver(loop, () -> List.of(url), null, Duration.ZERO);
     }
 
     @AfterEach
