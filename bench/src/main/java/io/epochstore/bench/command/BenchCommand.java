@@ -35,7 +35,13 @@ import picocli.CommandLine.Parameters;
         description =
                 "Run a workload on a new local cluster, check every answer, and report. Exits with 0 if the run passes.",
         sortOptions = false,
-        subcommands = {MicroCommand.class, ScheduleCommand.class, GenerateCommand.class, MergeCommand.class})
+        subcommands = {
+            MicroCommand.class,
+            OverloadCommand.class,
+            ScheduleCommand.class,
+            GenerateCommand.class,
+            MergeCommand.class
+        })
 public final class BenchCommand extends SupervisedCommand {
     @Parameters(arity = "0..1", paramLabel = "WORKLOAD.json", description = "A workload file; see docs/benchmark.md.")
     private @Nullable Path workloadFile;

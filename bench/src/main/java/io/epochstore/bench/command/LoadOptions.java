@@ -4,6 +4,7 @@ import io.epochstore.bench.BenchException;
 import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.Protocol;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,6 +30,16 @@ public final class LoadOptions {
             throw new BenchException("%s is %s, expected %s to %s", option, value, min, max);
         }
         return value;
+    }
+
+    /** Returns the constant with {@code name} in any letter case, or throws a {@link BenchException} that lists all. */
+    static <T extends Enum<T>> T parseConstant(String kind, String name, T[] constants) {
+        return Arrays.stream(constants)
+                .filter(constant -> constant.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new BenchException(
+                        "unknown %s '%s', expected one of %s",
+                        kind, name, Arrays.toString(constants).toLowerCase(Locale.ROOT)));
     }
 
     public Protocol getProtocol() {

@@ -26,7 +26,6 @@ import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +119,7 @@ public final class MicroCommand extends SupervisedCommand {
     protected int runCommand(Supervisor supervisor) throws IOException, InterruptedException {
         // Streams go last, because the minimum of a drain or repair does not include their blobs.
         List<MicroMode> modes = modeNames.stream()
-                .map(MicroCommand::parseMode)
+                .map(name -> LoadOptions.parseConstant("mode", name, MicroMode.values()))
                 .sorted(Comparator.comparing(mode -> mode == MicroMode.STREAM))
                 .toList();
         Workload workload = createWorkload();
@@ -224,16 +223,6 @@ public final class MicroCommand extends SupervisedCommand {
         double putFraction = mode == MicroMode.PUT ? 1 : mode == MicroMode.MIX ? MIX_PUT_FRACTION : 0;
         Phase.ReadChoice reads = new Phase.ReadChoice(0, 0, hotFraction, hotFraction > 0 ? 1 : 0, 0, zipfExponent);
         return new Phase(seconds, 0, putFraction, mode == MicroMode.EXISTS ? 0 : 1 - putFraction, batchSize, 0, reads);
-    }
-
-    private static MicroMode parseMode(String name) {
-        return Arrays.stream(MicroMode.values())
-                .filter(mode -> mode.getKey().equalsIgnoreCase(name))
-                .findFirst()
-                .orElseThrow(() -> new BenchException(
-                        "unknown mode '%s', expected one of %s",
-                        name,
-                        Arrays.stream(MicroMode.values()).map(MicroMode::getKey).toList()));
     }
 
     private static long parseSize(String option, String text) {

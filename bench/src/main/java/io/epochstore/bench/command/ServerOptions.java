@@ -8,6 +8,7 @@ import io.epochstore.launcher.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,18 @@ public final class ServerOptions {
             paramLabel = "OPTION",
             description = "A JVM option of each server, in which {name} is the process's name.")
     private List<String> jvmOptions = new ArrayList<>();
+
+    /** Unless {@code --server-cpus} is set, sets it to the first quarter of this process's CPUs, at most {@code maxCount}. */
+    public void limitCpusByDefault(int maxCount) throws IOException {
+        if (cpuList == null) {
+            BitSet allowedCpus = CpuAffinity.readAllowedCpus();
+            BitSet serverCpus = new BitSet();
+            allowedCpus.stream()
+                    .limit(Math.clamp(allowedCpus.cardinality() / 4, 1, maxCount))
+                    .forEach(serverCpus::set);
+            cpuList = CpuAffinity.formatCpuList(serverCpus);
+        }
+    }
 
     /** Applies {@code --server-cpus} to this process, and returns the number of CPUs that the generator can count on. */
     public int confineGenerator(Supervisor supervisor) throws IOException, InterruptedException {

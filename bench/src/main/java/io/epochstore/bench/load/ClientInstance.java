@@ -31,6 +31,11 @@ public record ClientInstance(
         this(index, loop, driver, transport, new BlobLog(), new AtomicLong());
     }
 
+    /** Returns this client with another client's log, whose blobs a {@link BlobSet} then reads through this one. */
+    public ClientInstance withAcknowledgedBlobs(BlobLog log) {
+        return new ClientInstance(index, loop, driver, transport, log, nextSequence);
+    }
+
     public CheckedClient createCheckedClient(BlobCatalog catalog) {
         return new CheckedClient(loop, driver, catalog);
     }

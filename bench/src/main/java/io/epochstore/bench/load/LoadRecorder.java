@@ -23,6 +23,7 @@ public final class LoadRecorder {
     private final List<SecondStatistics> seconds;
     private final SecondStatistics warmup = new SecondStatistics();
     private final List<FailedOperation> failures = new ArrayList<>();
+    private final long[] successCountsByEndSecond;
     private long wrongCount;
     private long failedCount;
     private long permittedCount;
@@ -33,6 +34,7 @@ public final class LoadRecorder {
         this.seconds = Stream.generate(SecondStatistics::new)
                 .limit((long) Math.ceil(durationSeconds))
                 .toList();
+        this.successCountsByEndSecond = new long[seconds.size()];
     }
 
     void recordOffer(long startNanos, long nowNanos) {
@@ -41,6 +43,10 @@ public final class LoadRecorder {
 
     void recordSuccess(OperationKind kind, long startNanos, long endNanos) {
         getSecond(startNanos).recordSuccess(kind, endNanos - startNanos);
+        long endSecond = endNanos / RunClock.NANOS_PER_SECOND;
+        if (endNanos >= 0 && endSecond < successCountsByEndSecond.length) {
+            successCountsByEndSecond[(int) endSecond]++;
+        }
     }
 
     void recordFailure(OperationKind kind, long startNanos, long endNanos, Verdict verdict) {
@@ -74,6 +80,11 @@ public final class LoadRecorder {
         }
         failures.clear();
         sharedProblems.addAll(problems);
+    }
+
+    /** Returns the number of correct answers that arrived in {@code second}, whenever their operations were due. */
+    public long getSuccessCountEndingIn(int second) {
+        return successCountsByEndSecond[second];
     }
 
     public long getWrongCount() {

@@ -6,10 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Measures wall-clock time and the CPU time of the servers and of the generator, from its creation. */
-final class CpuStopwatch {
+public final class CpuStopwatch {
     /** Seconds since the start. */
-    record Reading(double seconds, double serverCpuSeconds, double generatorCpuSeconds) {
-        Map<String, Double> createFigures() {
+    public record Reading(double seconds, double serverCpuSeconds, double generatorCpuSeconds) {
+        public Map<String, Double> createFigures() {
             Map<String, Double> figures = new LinkedHashMap<>();
             figures.put("seconds", seconds);
             figures.put("server_cores", serverCpuSeconds / seconds);
@@ -23,13 +23,13 @@ final class CpuStopwatch {
     private final double initialGeneratorCpu = ServerMonitor.readOwnCpuSeconds();
     private final RunClock clock;
 
-    CpuStopwatch(ServerMonitor monitor) {
+    public CpuStopwatch(ServerMonitor monitor) {
         this.monitor = monitor;
         this.initialServerCpu = monitor.readCpuSeconds();
         this.clock = RunClock.createStartingIn(0);
     }
 
-    Reading takeReading() {
+    public Reading takeReading() {
         return new Reading(
                 RunClock.toSeconds(clock.readNanos()),
                 monitor.readCpuSecondsSince(initialServerCpu).values().stream()

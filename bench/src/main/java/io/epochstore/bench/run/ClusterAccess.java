@@ -24,11 +24,11 @@ public record ClusterAccess(
         boolean isPartitionable,
         Consumer<Throwable> fatalErrorHandler) {
 
-    NettyEventLoop createLoop(String threadName) {
+    public NettyEventLoop createLoop(String threadName) {
         return new NettyEventLoop(threadName, fatalErrorHandler);
     }
 
-    Transport createTransport(NettyEventLoop loop, @Nullable InetAddress localAddress) {
+    public Transport createTransport(NettyEventLoop loop, @Nullable InetAddress localAddress) {
         return new NettyTransport(loop, null, credentials, localAddress);
     }
 }

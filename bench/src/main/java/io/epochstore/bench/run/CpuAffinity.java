@@ -35,13 +35,18 @@ public final class CpuAffinity {
         return cpus.stream().mapToObj(Integer::toString).collect(Collectors.joining(","));
     }
 
-    /** Confines all threads of this process to its CPUs outside {@code serverCpus}, and returns their number, or 0. */
-    public static int confineToOtherCpus(BitSet serverCpus) throws IOException, InterruptedException {
-        BitSet cpus = Files.readAllLines(Path.of("/proc/self/status")).stream()
+    /** Returns the CPUs on which this process may run. */
+    public static BitSet readAllowedCpus() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(STATUS_KEY))
                 .map(line -> parseCpuList(line.substring(STATUS_KEY.length())))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Confines all threads of this process to its CPUs outside {@code serverCpus}, and returns their number, or 0. */
+    public static int confineToOtherCpus(BitSet serverCpus) throws IOException, InterruptedException {
+        BitSet cpus = readAllowedCpus();
         cpus.andNot(serverCpus);
         if (!cpus.isEmpty()) {
             String pid = Long.toString(ProcessHandle.current().pid());

@@ -4,23 +4,30 @@ import io.epochstore.bench.RunClock;
 import io.epochstore.common.ToolException;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Watches the processes of a local cluster: their CPU time, also that of killed ones, their new threads and their exits. Thread-safe. */
+/** Watches the processes of a local cluster: their CPU time and memory, also those of killed ones, their new threads and their exits. Thread-safe. */
 public final class ServerMonitor implements AutoCloseable {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
+    private static final Pattern PEAK_RSS = Pattern.compile("VmHWM:\\s*(\\d+) kB");
 
     private final LocalCluster cluster;
     private final @Nullable LoopPinner pinner;
     private final Map<String, Map<Long, Duration>> cpuTimesByKindAndPid = new TreeMap<>();
     private final Thread sampler =
             Thread.ofPlatform().daemon().name("bench-monitor").unstarted(this::runSampler);
+    private long peakNodeRssBytes;
 
     ServerMonitor(LocalCluster cluster) {
         this.cluster = cluster;
@@ -62,7 +69,23 @@ public final class ServerMonitor implements AutoCloseable {
         return seconds;
     }
 
-    List<String> listStoppedProcesses() {
+    /** Returns the largest resident set that a storage node which now runs, or ran at an earlier call, has ever had. */
+    public synchronized long readPeakNodeRssBytes() {
+        for (ProcessEntry node : cluster.getManifest().nodes()) {
+            try {
+                Matcher matcher =
+                        PEAK_RSS.matcher(Files.readString(Path.of("/proc", Long.toString(node.pid()), "status")));
+                if (matcher.find()) {
+                    peakNodeRssBytes = Math.max(peakNodeRssBytes, Long.parseLong(matcher.group(1)) << 10);
+                }
+            } catch (IOException _) {
+                // The process has exited, which listStoppedProcesses reports.
+            }
+        }
+        return peakNodeRssBytes;
+    }
+
+    public List<String> listStoppedProcesses() {
         return cluster.getManifest().listProcesses().stream()
                 .map(ProcessEntry::name)
                 .filter(name -> cluster.findProcess(name).isEmpty())

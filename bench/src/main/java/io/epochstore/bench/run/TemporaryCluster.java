@@ -52,13 +52,17 @@ public final class TemporaryCluster implements AutoCloseable {
         return started;
     }
 
+    public LocalCluster getCluster() {
+        return Objects.requireNonNull(cluster);
+    }
+
     public ServerMonitor getMonitor() {
         return Objects.requireNonNull(monitor);
     }
 
     public ClusterAccess createAccess(boolean isPartitionable, Consumer<Throwable> fatalErrorHandler)
             throws IOException {
-        LocalCluster started = Objects.requireNonNull(cluster);
+        LocalCluster started = getCluster();
         ClusterManifest manifest = started.getManifest();
         String caFile = manifest.caFile();
         ClientCredentials credentials =

@@ -1,0 +1,53 @@
+package io.epochstore.bench.overload;
+
+import io.epochstore.bench.check.OperationKind;
+import io.epochstore.bench.load.SecondStatistics;
+import io.epochstore.bench.report.LatencySummary;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * The seconds of an open loop of small requests.
+ *
+ * @param seconds the operations by their intended start
+ * @param goodputs the correct answers by their arrival. By intended start, a backlog would count as throughput
+ */
+record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs) {
+    LoadSeries slice(int startSecond, int endSecond) {
+        return new LoadSeries(seconds.subList(startSecond, endSecond), goodputs.subList(startSecond, endSecond));
+    }
+
+    double computeMeanGoodput() {
+        return goodputs.stream().mapToLong(Long::longValue).average().orElse(0);
+    }
+
+    double computeP99Ms(OperationKind kind) {
+        return LatencySummary.summarize(seconds, kind).p99Ms();
+    }
+
+    /** Counts the operations that got no correct answer in time, including those that the generator shed. */
+    long countFailedOperations() {
+        return seconds.stream()
+                .mapToLong(second -> second.getOfferedCount() - second.getSuccessCount())
+                .sum();
+    }
+
+    String formatText() {
+        return "each second: goodput=%s get_p99_ms=%s put_p99_ms=%s generator_delay_ms=%s"
+                .formatted(
+                        goodputs,
+                        listP99Ms(OperationKind.GET),
+                        listP99Ms(OperationKind.PUT),
+                        seconds.stream()
+                                .map(second -> second.getMaxStartDelayMicros() / 1000)
+                                .toList());
+    }
+
+    private List<String> listP99Ms(OperationKind kind) {
+        return IntStream.range(0, seconds.size())
+                .mapToObj(second -> String.format(
+                        Locale.ROOT, "%.1f", slice(second, second + 1).computeP99Ms(kind)))
+                .toList();
+    }
+}

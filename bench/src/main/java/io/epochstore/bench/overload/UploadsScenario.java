@@ -1,0 +1,82 @@
+package io.epochstore.bench.overload;
+
+import io.epochstore.bench.blob.KnownBlob;
+import io.epochstore.bench.load.ClientInstance;
+import io.epochstore.bench.micro.CpuStopwatch;
+import java.util.List;
+
+/** Measures the best rate of large uploads at a moderate concurrency, and then starts many at the same moment. */
+final class UploadsScenario {
+    private static final int BLOB_BYTES = 6 << 20;
+    private static final int REFERENCE_CLIENT_COUNT = 4;
+    private static final List<Integer> REFERENCE_CLIENT_CONCURRENCIES = List.of(1, 2, 4);
+
+    /** The burst has this many times the blobs of a reference run. Larger runs would need much more disk space. */
+    private static final int BURST_TO_REFERENCE_RATIO = 16;
+
+    private static final double MIN_RATE_PERCENT = 80;
+
+    private final ScenarioContext context;
+    private final BlobTransfers transfers;
+
+    private record Batch(int savedCount, CpuStopwatch.Reading reading) {
+        double computeMegabytesPerSecond() {
+            return savedCount * (BLOB_BYTES / 1e6) / reading.seconds();
+        }
+    }
+
+    UploadsScenario(ScenarioContext context) {
+        this.context = context;
+        transfers = new BlobTransfers(context, BLOB_BYTES);
+    }
+
+    void runScenario() {
+        List<ClientInstance> referenceClients = createClients(REFERENCE_CLIENT_COUNT);
+        measureReferenceRate(referenceClients, 1); // The warm-up.
+        int uploadCount = context.options().transferCount();
+        Batch burst = uploadBatch(
+                createClients(Math.min(uploadCount, context.options().uploadClientCount())), uploadCount, uploadCount);
+        // After the burst the servers have compiled all of their code, so the reference is not understated.
+        double bestRate = REFERENCE_CLIENT_CONCURRENCIES.stream()
+                .mapToDouble(concurrency -> measureReferenceRate(referenceClients, concurrency))
+                .max()
+                .orElseThrow();
+
+        ScenarioRecorder recorder = context.recorder();
+        double burstRate = burst.computeMegabytesPerSecond();
+        recorder.addFigure("best_mb_per_s", bestRate);
+        recorder.addFigure("burst_mb_per_s", burstRate);
+        recorder.addCpuFigures("burst", burst.reading());
+        recorder.addTarget(Target.requireAtLeast("saved_uploads", burst.savedCount(), uploadCount));
+        recorder.addTarget(Target.requireAtLeast(
+                "burst_percent_of_best", bestRate > 0 ? 100 * burstRate / bestRate : 0, MIN_RATE_PERCENT));
+        transfers.verifySavedBlobs();
+    }
+
+    private double measureReferenceRate(List<ClientInstance> clients, int clientConcurrency) {
+        int blobCount = clients.size()
+                * Math.ceilDiv(context.options().transferCount(), BURST_TO_REFERENCE_RATIO * clients.size());
+        Batch batch = uploadBatch(clients, clientConcurrency, blobCount);
+        context.recorder().addReferenceErrorCount(blobCount - batch.savedCount());
+        return batch.computeMegabytesPerSecond();
+    }
+
+    private Batch uploadBatch(List<ClientInstance> clients, int clientConcurrency, int blobCount) {
+        List<KnownBlob> blobs = transfers.createBlobs(blobCount);
+        CpuStopwatch stopwatch = context.startStopwatch();
+        int savedCount = BlobTransfers.runTransfers(clients, clientConcurrency, blobs, transfers::uploadBlob);
+        Batch batch = new Batch(savedCount, stopwatch.takeReading());
+        context.logProgress("concurrency %d: saved %d of %d blobs at %d MB/s"
+                .formatted(
+                        Math.min(blobCount, clients.size() * clientConcurrency),
+                        savedCount,
+                        blobCount,
+                        Math.round(batch.computeMegabytesPerSecond())));
+        return batch;
+    }
+
+    private List<ClientInstance> createClients(int count) {
+        return context.clients()
+                .createGroup(count, context.options().threadCount(), context.clients()::createTransferClient);
+    }
+}
