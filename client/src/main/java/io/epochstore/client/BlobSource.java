@@ -1,24 +1,32 @@
 package io.epochstore.client;
 
-import java.util.Arrays;
+import io.epochstore.core.Payload;
 import java.util.function.Consumer;
 
 /** Content that can be read in any order and any number of times. Used on the client's loop. */
 public interface BlobSource {
     /** Returns a source that reads {@code content} without copying it first. */
     static BlobSource fromBytes(byte[] content) {
+        return fromPayload(new Payload(content));
+    }
+
+    /** Returns a source that retains {@code content} until it is closed. */
+    static BlobSource fromPayload(Payload content) {
+        content.retain();
         return new BlobSource() {
             @Override
             public long getSize() {
-                return content.length;
+                return content.getLength();
             }
 
             @Override
             public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-                callback.accept(new ChunkResult.Chunk(
-                        length == content.length
-                                ? content
-                                : Arrays.copyOfRange(content, (int) offset, (int) offset + length)));
+                callback.accept(new ChunkResult.Chunk(content.slice((int) offset, length)));
+            }
+
+            @Override
+            public void close() {
+                content.release();
             }
         };
     }

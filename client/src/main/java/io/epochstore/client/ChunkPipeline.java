@@ -27,7 +27,9 @@ final class ChunkPipeline {
     private static final class Slot {
         final int length;
         Stage stage = Stage.READING;
-        byte[] bytes = new byte[0];
+
+        /** Retained from the read until the write. */
+        Payload content = Payload.EMPTY;
 
         Slot(int length) {
             this.length = length;
@@ -37,10 +39,11 @@ final class ChunkPipeline {
     private final OperationContext context;
     private final BlobSource source;
     private final @Nullable ChunkHasher hasher;
-    private final BlobSink sink;
+    private final ChunkSink sink;
+    private final ChunkBudget budget;
     private final int maxPendingWrites;
 
-    /** The chunks from the first one that is not written. All but the first count toward the read-ahead budget. */
+    /** The chunks from the first one that is not written. Each has a reservation in {@link #budget}. */
     private final Deque<Slot> window = new ArrayDeque<>();
 
     private Consumer<@Nullable Failed> callback = _ -> {};
@@ -57,12 +60,14 @@ final class ChunkPipeline {
             OperationContext context,
             BlobSource source,
             @Nullable ChunkHasher hasher,
-            BlobSink sink,
+            ChunkSink sink,
+            ChunkBudget budget,
             int maxPendingWrites) {
         this.context = context;
         this.source = source;
         this.hasher = hasher;
         this.sink = sink;
+        this.budget = budget;
         this.maxPendingWrites = maxPendingWrites;
     }
 
@@ -72,8 +77,17 @@ final class ChunkPipeline {
         this.callback = callback;
         nextOffset = startOffset;
         completedOffset = startOffset;
-        context.addOperationCount(1);
-        advance();
+        context.pipelines.add(this);
+        if (context.abortError == null) {
+            advance();
+        } else {
+            end(context.abortError);
+        }
+    }
+
+    /** Raises the end of the range, unless the pipeline has ended. It takes effect with the next read or write to complete. */
+    void extendRange(long newEndOffset) {
+        endOffset = Math.max(endOffset, newEndOffset);
     }
 
     /** Returns the offset below which the sink has confirmed every byte. */
@@ -85,12 +99,15 @@ final class ChunkPipeline {
     void cancel() {
         if (!isEnded) {
             isEnded = true;
-            context.addOperationCount(-1);
-            context.releaseReadAheadChunks(Math.max(0, window.size() - 1));
+            context.pipelines.remove(this);
+            for (Slot slot : window) {
+                slot.content.release();
+                budget.releaseChunk(slot.length);
+            }
         }
     }
 
-    private void end(@Nullable Failed error) {
+    void end(@Nullable Failed error) {
         if (!isEnded) {
             cancel();
             callback.accept(error);
@@ -117,29 +134,41 @@ final class ChunkPipeline {
     }
 
     private void removeWrittenChunks() {
-        while (!window.isEmpty() && window.getFirst().stage == Stage.WRITTEN) {
-            completedOffset += window.removeFirst().length;
-            context.releaseReadAheadChunks(window.isEmpty() ? 0 : 1);
+        while (!isEnded && !window.isEmpty() && window.getFirst().stage == Stage.WRITTEN) {
+            int length = window.removeFirst().length;
+            completedOffset += length;
+            budget.releaseChunk(length);
         }
     }
 
     private void startReads() {
-        while (!isEnded
-                && nextOffset < endOffset
-                && window.size() < Limits.UPLOAD_WINDOW_CHUNKS
-                && (window.isEmpty() || context.tryAcquireReadAheadChunk())) {
-            Slot slot = new Slot((int) Math.min(Limits.CHUNK_BYTES, endOffset - nextOffset));
+        while (!isEnded && nextOffset < endOffset && window.size() < Limits.UPLOAD_WINDOW_CHUNKS) {
+            // A chunk that crossed a multiple of CHUNK_BYTES would make a node read two records.
+            int maxLength =
+                    (int) Math.min(Limits.CHUNK_BYTES - nextOffset % Limits.CHUNK_BYTES, endOffset - nextOffset);
+            int length = budget.reserveChunk(maxLength, window.isEmpty());
+            if (length == 0) {
+                return;
+            }
+            Slot slot = new Slot(length);
             window.addLast(slot);
-            nextOffset += slot.length;
-            source.readChunk(nextOffset - slot.length, slot.length, result -> {
-                switch (result) {
-                    case ChunkResult.Chunk(byte[] bytes) -> {
-                        slot.bytes = bytes;
-                        setStage(slot, hasher == null ? Stage.HASHED : Stage.READ);
-                    }
-                    case Failed error -> end(error);
-                }
-            });
+            nextOffset += length;
+            context.pendingChunkReadCount++;
+            source.readChunk(nextOffset - length, length, result -> completeRead(slot, result));
+        }
+    }
+
+    private void completeRead(Slot slot, ChunkResult result) {
+        context.pendingChunkReadCount--;
+        if (isEnded) {
+            return;
+        }
+        switch (result) {
+            case ChunkResult.Chunk(Payload content) -> {
+                slot.content = content.retain();
+                setStage(slot, hasher == null ? Stage.HASHED : Stage.READ);
+            }
+            case Failed error -> end(error);
         }
     }
 
@@ -151,7 +180,7 @@ final class ChunkPipeline {
             }
             if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHING) >= 0) {
                 slot.stage = Stage.HASHING;
-                Objects.requireNonNull(hasher).addChunk(new Payload(slot.bytes), () -> setStage(slot, Stage.HASHED));
+                Objects.requireNonNull(hasher).addChunk(slot.content, () -> setStage(slot, Stage.HASHED));
             } else if (slot.stage == Stage.HASHED
                     && previousStage.compareTo(Stage.WRITING) >= 0
                     && pendingWriteCount < maxPendingWrites) {
@@ -162,18 +191,24 @@ final class ChunkPipeline {
     }
 
     private void writeChunk(Slot slot) {
-        byte[] bytes = slot.bytes;
-        slot.bytes = new byte[0];
+        Payload content = slot.content;
+        slot.content = Payload.EMPTY;
         slot.stage = Stage.WRITING;
         pendingWriteCount++;
-        sink.writeChunk(bytes, error -> {
-            pendingWriteCount--;
-            if (error == null) {
-                setStage(slot, Stage.WRITTEN);
-            } else {
-                end(error);
-            }
-        });
+        try {
+            sink.writeChunk(content, error -> completeWrite(slot, error));
+        } finally {
+            content.release();
+        }
+    }
+
+    private void completeWrite(Slot slot, @Nullable Failed error) {
+        pendingWriteCount--;
+        if (error == null) {
+            setStage(slot, Stage.WRITTEN);
+        } else {
+            end(error);
+        }
     }
 
     private void setStage(Slot slot, Stage stage) {

@@ -1,7 +1,13 @@
 package io.epochstore.client;
 
+import io.epochstore.core.Payload;
+
 /** The outcome of {@link BlobSource#readChunk}. */
 public sealed interface ChunkResult permits ChunkResult.Chunk, Failed {
-    /** Exactly the requested bytes. */
-    record Chunk(byte[] bytes) implements ChunkResult {}
+    /** Exactly the requested bytes, which the callback borrows. */
+    record Chunk(Payload payload) implements ChunkResult {
+        public Chunk(byte[] bytes) {
+            this(new Payload(bytes));
+        }
+    }
 }

@@ -93,11 +93,15 @@ public final class ClientBuilder {
             throw new IllegalArgumentException(
                     "seedCount=%d and threadCount=%d must be positive".formatted(seeds.size(), threadCount));
         }
-        ClientConfig config = new ClientConfig(seeds, timeout, maxOperationCount, forwardsWrites);
-        return new EpochstoreClient(new LoopPool(
-                threadCount,
+        ClientConfig config = new ClientConfig(
+                seeds,
+                timeout,
                 maxOperationCount,
-                loop -> new ProtocolClient(
-                        loop, new NettyTransport(loop, clusterId, credentials, localAddress), config, _ -> false)));
+                forwardsWrites,
+                ClientConfig.DEFAULT_MAX_CHUNK_COUNT,
+                ClientConfig.DEFAULT_MAX_ARRAY_BYTES / threadCount,
+                null);
+        return new EpochstoreClient(new LoopPool(
+                threadCount, config, loop -> new NettyTransport(loop, clusterId, credentials, localAddress)));
     }
 }

@@ -3,7 +3,10 @@ package io.epochstore.client;
 import io.epochstore.client.routing.Peer;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,24 +15,40 @@ import org.jspecify.annotations.Nullable;
  * transfer fails over between holders in mid-stream.
  */
 final class ClusterSource implements BlobSource {
+    /** How far checksums protect the chunks. A failed checksum costs one read, but a failed digest the whole transfer. */
+    enum Check {
+        /** For a reader that hashes the blob, and can start again. */
+        NONE,
+        /**
+         * For a reader that hashes the blob, and cannot take a chunk back. A record is verified with its first part only, and
+         * not at all if it is the whole blob, which the reader gets after the digest has matched.
+         */
+        EVERY_RECORD,
+        EVERY_READ
+    }
+
     private final OperationContext context;
     private final Digest digest;
     private final long size;
+    private final Check check;
+    private final Set<Peer> servingPeers = new LinkedHashSet<>();
     private @Nullable Peer holder;
+    private Payload firstChunk = Payload.EMPTY;
 
-    ClusterSource(OperationContext context, Digest digest, long size, @Nullable Peer holder) {
+    ClusterSource(OperationContext context, Digest digest, long size, @Nullable Peer holder, Check check) {
         this.context = context;
         this.digest = digest;
         this.size = size;
         this.holder = holder;
+        this.check = check;
     }
 
     /** Returns the source of a blob that an inline read has found at {@code holder}. */
     static BlobSource createSource(
             OperationContext context, Digest digest, GetResult.Found found, @Nullable Peer holder) {
         return found.size() <= Limits.MAX_INLINE_BYTES
-                ? BlobSource.fromBytes(found.content())
-                : new ClusterSource(context, digest, found.size(), holder);
+                ? BlobSource.fromPayload(found.payload())
+                : new ClusterSource(context, digest, found.size(), holder, Check.EVERY_READ);
     }
 
     @Override
@@ -39,19 +58,54 @@ final class ClusterSource implements BlobSource {
 
     @Override
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-        ReadOperation.startRead(
-                context, new ReadQuery.Range(digest, size, offset, length), holder, (result, servingPeer) -> {
-                    holder = servingPeer;
-                    callback.accept(
-                            switch (result) {
-                                case GetResult.Found found -> new ChunkResult.Chunk(found.content());
-                                case GetResult.NotFound _ ->
-                                    new Failed(
-                                            ErrorCode.UNAVAILABLE,
-                                            "the only copy of digest=%s disappeared during the transfer"
-                                                    .formatted(digest));
-                                case Failed error -> error;
-                            });
-                });
+        if (offset == 0 && length == firstChunk.getLength()) {
+            recordHolder(holder);
+            callback.accept(new ChunkResult.Chunk(firstChunk));
+            return;
+        }
+        var query = new ReadQuery.Range(digest, size, offset, length, chooseVerifier(offset, length));
+        ReadOperation.startRead(context, query, holder, (result, servingPeer) -> {
+            recordHolder(servingPeer);
+            callback.accept(
+                    switch (result) {
+                        case GetResult.Found found -> new ChunkResult.Chunk(found.payload());
+                        case GetResult.NotFound _ ->
+                            new Failed(
+                                    ErrorCode.UNAVAILABLE,
+                                    "the only copy of digest=%s disappeared during the transfer".formatted(digest));
+                        case Failed error -> error;
+                    });
+        });
+    }
+
+    /** Serves the first chunk from {@code content} while {@code action} runs. A transfer that has to wait reads it again. */
+    void lendFirstChunk(Payload content, Runnable action) {
+        firstChunk = content;
+        try {
+            action.run();
+        } finally {
+            firstChunk = Payload.EMPTY;
+        }
+    }
+
+    /** Has every node that has served a chunk verify its copy. */
+    void reportDamage() {
+        servingPeers.forEach(peer -> peer.reportDamage(digest));
+    }
+
+    private void recordHolder(@Nullable Peer servingPeer) {
+        holder = servingPeer;
+        if (servingPeer != null) {
+            servingPeers.add(servingPeer);
+        }
+    }
+
+    private ReadQuery.Verifier chooseVerifier(long offset, int length) {
+        boolean startsRecord = offset % Limits.CHUNK_BYTES == 0;
+        if (check == Check.NONE || (check == Check.EVERY_RECORD && (length == size || !startsRecord))) {
+            return ReadQuery.Verifier.BLOB_DIGEST;
+        }
+        boolean isWholeRecord = startsRecord && length == Math.min(Limits.CHUNK_BYTES, size - offset);
+        return isWholeRecord ? ReadQuery.Verifier.STORED_CHECKSUM : ReadQuery.Verifier.NODE;
     }
 }

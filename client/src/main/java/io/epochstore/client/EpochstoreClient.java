@@ -1,9 +1,11 @@
 package io.epochstore.client;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,9 +75,11 @@ public final class EpochstoreClient implements AutoCloseable {
         try {
             try {
                 long size;
-                try (OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW)) {
+                try (FileChannel channel =
+                        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                     copyPermissions(file, temporaryFile);
-                    size = get(digest, output);
+                    size = pool.awaitResult(() ->
+                            submitDownload(digest, (offset, content) -> writeToFile(channel, offset, content), true));
                 }
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
                 return size;
@@ -97,15 +101,7 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> getAsync(Digest digest, OutputStream output) {
-        return submitOperation(
-                (loop, callback) -> loop.client()
-                        .download(
-                                digest,
-                                0,
-                                Long.MAX_VALUE,
-                                new StreamSink(loop.eventLoop(), BLOCKING_EXECUTOR, output),
-                                callback),
-                (GetResult result) -> requireFound(digest, result).size());
+        return submitDownload(digest, (_, content) -> output.write(content.toArray()), false);
     }
 
     /** Returns up to {@code maxLength} bytes from {@code offset}; none if {@code offset} is past the end. */
@@ -169,6 +165,23 @@ public final class EpochstoreClient implements AutoCloseable {
             return pool.submitOperation(operation, converter);
         } catch (OperationFailedException e) {
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<Long> submitDownload(Digest digest, BlockingSink.Output output, boolean canRestart) {
+        return submitOperation(
+                (loop, callback) -> {
+                    var sink = new BlockingSink(loop.eventLoop(), BLOCKING_EXECUTOR, output, canRestart);
+                    loop.client().stream(digest, 0, Long.MAX_VALUE, sink, callback);
+                },
+                (GetResult result) -> requireFound(digest, result).size());
+    }
+
+    private static void writeToFile(FileChannel channel, long offset, Payload content) throws IOException {
+        ByteBuffer[] parts = content.toByteBuffers();
+        channel.position(offset);
+        for (long writtenBytes = 0; writtenBytes < content.getLength(); ) {
+            writtenBytes += channel.write(parts);
         }
     }
 

@@ -149,10 +149,10 @@ final class ExistenceCheck extends LookupOperation {
         if (holder != null) {
             entry.isCompleting = true;
             queuedCompletions.addLast(new Completion(entry, holder));
-        } else if (mayCompleteEarly && answers.isCoverUnattainable()) {
+        } else if (mayCompleteEarly && answers.getProof().isCoverUnattainable()) {
             // Only an operator can end this state, and the caller's upload need not wait for the deadline.
             decideEntry(entry, Verdict.UNDECIDED);
-        } else if (!answers.isCoveredByAbsent()) {
+        } else if (!answers.getProof().isCovered()) {
             answers.includeFormerHolders();
             enqueueQueries(entry, answers, true);
         }

@@ -1,10 +1,14 @@
 package io.epochstore.client;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +34,15 @@ public final class FileSource implements BlobSource {
 
     @Override
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-        loop.offload(() -> readBytes(offset, length), callback);
+        loop.offload(() -> readToBuffer(offset, length), result -> {
+            try {
+                callback.accept(result);
+            } finally {
+                if (result instanceof ChunkResult.Chunk(Payload content)) {
+                    content.release();
+                }
+            }
+        });
     }
 
     /** Closes the file off the loop, since the last close of a deleted file frees its blocks. */
@@ -39,9 +51,10 @@ public final class FileSource implements BlobSource {
         loop.offload(this::closeChannel, _ -> {});
     }
 
-    private ChunkResult readBytes(long offset, int length) {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
+    private ChunkResult readToBuffer(long offset, int length) {
+        ByteBuf content = ByteBufAllocator.DEFAULT.directBuffer(length, length);
         try {
+            ByteBuffer buffer = content.nioBuffer(0, length).slice();
             while (buffer.hasRemaining()) {
                 if (channel.read(buffer, offset + buffer.position()) < 0) {
                     return new Failed(
@@ -49,9 +62,11 @@ public final class FileSource implements BlobSource {
                             "the file ends at offset=%d, expected size=%d".formatted(offset + buffer.position(), size));
                 }
             }
-            return new ChunkResult.Chunk(buffer.array());
+            return new ChunkResult.Chunk(new Payload(List.of(content.writerIndex(length))).retain());
         } catch (IOException e) {
             return new Failed(ErrorCode.UNAVAILABLE, "cannot read the file at offset=%d: %s".formatted(offset, e));
+        } finally {
+            content.release();
         }
     }
 

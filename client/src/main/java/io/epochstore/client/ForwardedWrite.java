@@ -4,6 +4,7 @@ import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
@@ -135,7 +136,7 @@ final class ForwardedWrite extends ClientOperation {
         @Override
         void sendPut() {
             source.readChunk(0, (int) size, result -> {
-                if (result instanceof ChunkResult.Chunk(byte[] content)) {
+                if (result instanceof ChunkResult.Chunk(Payload content)) {
                     sendWrite(
                             new BlobRequest.Put(context.router.getEpoch(), digest, content),
                             size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
+import io.epochstore.core.Payload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ final class HotRead extends ReadOperation {
             ReadQuery query,
             @Nullable Peer preferredHolder,
             BiConsumer<GetResult, @Nullable Peer> callback) {
-        super(context, query, preferredHolder, callback);
+        super(context, query, preferredHolder, true, callback);
         List<HotRead> followers = context.hotReadFollowers.putIfAbsent(query.digest(), new ArrayList<>());
         role = followers == null ? Role.LEADER : Role.FOLLOWER;
         if (followers != null) {
@@ -46,11 +47,6 @@ final class HotRead extends ReadOperation {
     @Override
     boolean isWaiting() {
         return role == Role.FOLLOWER || super.isWaiting();
-    }
-
-    @Override
-    int findBestNode(ReplicaAnswers current) {
-        return ReplicaSelector.findLeastLoadedNode(current, trafficClass, preferredHolder, context.loop.getRandom());
     }
 
     @Override
@@ -81,7 +77,9 @@ final class HotRead extends ReadOperation {
             } else {
                 context.sharedReadCount++;
                 follower.finish(
-                        new GetResult.Found(found.size(), found.content().clone()), holder);
+                        new GetResult.Found(
+                                found.size(), new Payload(found.content().clone())),
+                        holder);
             }
         }
     }

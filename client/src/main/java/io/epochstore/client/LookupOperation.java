@@ -26,7 +26,7 @@ abstract class LookupOperation extends ClientOperation {
 
     /** Whether {@code answers} prove the blob absent. Starts the ledger read as soon as the proof is likely to need it. */
     final boolean checkAbsence(ReplicaAnswers answers) {
-        if (answers.provesAbsent(freshEpoch)) {
+        if (answers.getProof().provesAbsent(freshEpoch)) {
             return true;
         }
         long routeEpoch = answers.route.getEpoch();

@@ -1,46 +1,56 @@
 package io.epochstore.client;
 
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The threads of an {@link EpochstoreClient}: hands operations to them, bounds those, and ends them on close. */
-@SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 final class LoopPool {
     private static final Logger LOG = LoggerFactory.getLogger(LoopPool.class);
     private static final long CLOSE_GRACE_MILLIS = 1000;
     private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long BUFFER_RELEASE_MILLIS = 100;
+    private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Failed CLOSED = new Failed(ErrorCode.UNAVAILABLE, "the client is closed");
 
-    private final List<ClientLoop> loops;
+    private final List<ClientThread> threads;
     private final int maxOperationCount;
-    private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet();
+
+    /** Recovers the threads. Unlike a task on a loop, it can be woken, and can try again, while the heap is full. */
+    private final Thread supervisor;
+
     private volatile boolean isClosed;
 
-    LoopPool(int threadCount, int maxOperationCount, Function<NettyEventLoop, ProtocolClient> clientFactory) {
-        this.maxOperationCount = maxOperationCount;
-        loops = Stream.generate(() -> new NettyEventLoop(
-                        "epochstore-client", e -> LOG.error("uncaught exception on a client thread", e)))
+    LoopPool(int threadCount, ClientConfig config, Function<NettyEventLoop, Transport> transportFactory) {
+        maxOperationCount = config.maxOperationCount();
+        supervisor = Thread.ofPlatform()
+                .name("epochstore-client-supervisor")
+                .daemon()
+                .unstarted(this::superviseThreads);
+        threads = Stream.generate(
+                        () -> new ClientThread(config, transportFactory, () -> LockSupport.unpark(supervisor)))
                 .limit(threadCount)
-                .map(loop -> new ClientLoop(loop, clientFactory.apply(loop)))
                 .toList();
+        supervisor.start();
     }
 
     List<ClientLoop> listLoops() {
-        return loops;
+        return threads.stream().map(ClientThread::getLoop).toList();
     }
 
     /**
@@ -51,33 +61,22 @@ final class LoopPool {
      */
     <R, T> CompletableFuture<T> submitOperation(
             BiConsumer<ClientLoop, Consumer<R>> operation, Function<R, T> converter) {
-        if (pendingFutures.size() >= maxOperationCount) {
-            throw new OperationFailedException(ProtocolClient.createOverloadError(maxOperationCount));
+        int pendingCount = 0;
+        for (ClientThread thread : threads) {
+            pendingCount += thread.getPendingCount();
+        }
+        if (isClosed || pendingCount >= maxOperationCount) {
+            throw new OperationFailedException(
+                    isClosed ? CLOSED : ProtocolClient.createOverloadError(maxOperationCount));
         }
         CompletableFuture<T> future = new CompletableFuture<>();
-        pendingFutures.add(future);
+        ClientThread thread = threads.get(ThreadLocalRandom.current().nextInt(threads.size()));
+        thread.startOperation(
+                operation, result -> future.complete(converter.apply(result)), future::completeExceptionally);
         if (isClosed) {
-            pendingFutures.remove(future);
-            throw createClosedException();
+            // The thread may have stopped, and have failed its operations, before this one was registered.
+            future.completeExceptionally(new OperationFailedException(CLOSED));
         }
-        ClientLoop loop = loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
-        Consumer<R> callback = result -> {
-            pendingFutures.remove(future);
-            try {
-                future.complete(converter.apply(result));
-            } catch (EpochstoreException e) {
-                future.completeExceptionally(e);
-            }
-        };
-        loop.eventLoop().execute(() -> {
-            try {
-                operation.accept(loop, callback);
-            } catch (RuntimeException e) {
-                // Such as a null argument. The caller must not wait forever.
-                pendingFutures.remove(future);
-                future.completeExceptionally(e);
-            }
-        });
         return future;
     }
 
@@ -99,34 +98,56 @@ final class LoopPool {
             return;
         }
         isClosed = true;
-        if (!isOnLoop()) {
-            CountDownLatch idleLatch = new CountDownLatch(loops.size());
-            loops.forEach(loop -> loop.eventLoop().execute(() -> signalWhenIdle(loop, idleLatch)));
+        boolean mayBlock = !isOnLoop();
+        if (mayBlock) {
+            waitUntil(client -> client.getOperationCount() == 0, CLOSE_GRACE_MILLIS);
+        }
+        listLoops().forEach(loop -> loop.eventLoop().execute(() -> loop.client().abortTransfers(CLOSED)));
+        if (mayBlock) {
+            waitUntil(client -> !client.hasPendingChunkReads(), BUFFER_RELEASE_MILLIS);
+        }
+        for (ClientThread thread : threads) {
+            thread.getLoop().eventLoop().close();
+            thread.failOperations(new OperationFailedException(CLOSED));
+        }
+        LockSupport.unpark(supervisor);
+    }
+
+    private void superviseThreads() {
+        while (!isClosed) {
             try {
-                if (!idleLatch.await(CLOSE_GRACE_MILLIS, TimeUnit.MILLISECONDS)) {
-                    LOG.debug("closing with operations or third copies in progress");
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
+                threads.forEach(ClientThread::recoverIfNeeded);
+            } catch (OutOfMemoryError _) {
+                // The next pass tries again. Logging would allocate.
             }
+            LockSupport.parkNanos(RECOVERY_INTERVAL_NANOS);
         }
-        loops.forEach(loop -> loop.eventLoop().close());
-        pendingFutures.forEach(future -> future.completeExceptionally(createClosedException()));
     }
 
+    /** The supervisor completes futures too, and so must not block either. */
     private boolean isOnLoop() {
-        return loops.stream().anyMatch(loop -> loop.eventLoop().isInLoop());
+        return Thread.currentThread().equals(supervisor)
+                || threads.stream()
+                        .anyMatch(thread -> thread.getLoop().eventLoop().isInLoop());
     }
 
-    private static void signalWhenIdle(ClientLoop loop, CountDownLatch idleLatch) {
-        if (loop.client().getOperationCount() == 0) {
-            idleLatch.countDown();
-        } else {
-            loop.eventLoop().schedule(IDLE_POLL_NANOS, () -> signalWhenIdle(loop, idleLatch));
+    private void waitUntil(Predicate<ProtocolClient> condition, long timeoutMillis) {
+        CountDownLatch latch = new CountDownLatch(threads.size());
+        listLoops().forEach(loop -> loop.eventLoop().execute(() -> pollCondition(loop, condition, latch)));
+        try {
+            if (!latch.await(timeoutMillis, TimeUnit.MILLISECONDS)) {
+                LOG.debug("closing with operations or third copies in progress");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
-    private static OperationFailedException createClosedException() {
-        return new OperationFailedException(new Failed(ErrorCode.UNAVAILABLE, "the client is closed"));
+    private static void pollCondition(ClientLoop loop, Predicate<ProtocolClient> condition, CountDownLatch latch) {
+        if (condition.test(loop.client())) {
+            latch.countDown();
+        } else {
+            loop.eventLoop().schedule(IDLE_POLL_NANOS, () -> pollCondition(loop, condition, latch));
+        }
     }
 }

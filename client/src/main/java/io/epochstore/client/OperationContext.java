@@ -13,12 +13,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the operations of one client share. Confined to the client's loop. */
 final class OperationContext {
-    /** The chunks that all transfers together may hold beyond the one that each of them is guaranteed. */
-    private static final int MAX_READ_AHEAD_CHUNKS = 48;
-
+    private static final int MAX_HASH_PASSES = 16;
     private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long BULK_READ_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -29,6 +28,12 @@ final class OperationContext {
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
+    final SizePredictor sizePredictor;
+    final ReadAheadPool readAhead;
+    final TransferSlots downloads;
+    final TransferSlots hashPasses = new TransferSlots(MAX_HASH_PASSES);
+    final TransferQueue arrayReads;
+    final Set<ChunkPipeline> pipelines = new LinkedHashSet<>();
 
     /** The reads that wait for the leading {@link HotRead} of each digest. */
     final Map<Digest, List<HotRead>> hotReadFollowers = new HashMap<>();
@@ -37,18 +42,26 @@ final class OperationContext {
     long sharedReadCount;
     long readFailoverCount;
     long writeRetryCount;
+    int pendingChunkReadCount;
+
+    /** Set by {@link #abortTransfers}. */
+    @Nullable
+    Failed abortError;
 
     private final Set<ClientOperation> mapWaiters = new LinkedHashSet<>();
     private int operationCount;
-    private int readAheadChunkCount;
 
     OperationContext(EventLoop loop, Transport transport, ClientConfig config, IntPredicate isSuspected) {
         this.loop = loop;
         timeoutNanos = config.timeout().toNanos();
-        router = new Router(loop, transport, config.seeds(), isSuspected, this::wakeMapWaiters);
+        router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         bulkReadTicks = new TickQueue(loop, () -> BULK_READ_TICK_NANOS);
         writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);
+        sizePredictor = new SizePredictor(loop);
+        readAhead = new ReadAheadPool(config.maxChunkCount() - config.getMaxTransferCount());
+        downloads = new TransferSlots(config.getMaxTransferCount());
+        arrayReads = new TransferQueue(config.maxArrayBytes());
     }
 
     Router getRouter() {
@@ -57,7 +70,7 @@ final class OperationContext {
 
     /** Returns the number of operations and transfers in progress, those in the background included. */
     int getOperationCount() {
-        return operationCount;
+        return operationCount + pipelines.size();
     }
 
     /** Returns the numbers of extra and of saved requests so far, by cause. */
@@ -87,16 +100,10 @@ final class OperationContext {
         }
     }
 
-    boolean tryAcquireReadAheadChunk() {
-        if (readAheadChunkCount >= MAX_READ_AHEAD_CHUNKS) {
-            return false;
-        }
-        readAheadChunkCount++;
-        return true;
-    }
-
-    void releaseReadAheadChunks(int chunkCount) {
-        readAheadChunkCount -= chunkCount;
+    /** Ends every transfer with {@code error}, also those that start later, which releases their buffers. */
+    void abortTransfers(Failed error) {
+        abortError = error;
+        List.copyOf(pipelines).forEach(pipeline -> pipeline.end(error));
     }
 
     private void wakeMapWaiters() {

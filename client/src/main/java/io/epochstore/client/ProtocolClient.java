@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
@@ -79,6 +80,11 @@ public final class ProtocolClient {
         put(digest, BlobSource.fromBytes(content), callback);
     }
 
+    /** See {@link #put(Digest, BlobSource, Consumer)}. */
+    public void put(Digest digest, Payload content, Consumer<PutResult> callback) {
+        put(digest, BlobSource.fromPayload(content), callback);
+    }
+
     /**
      * Writes content whose digest the caller has computed. A replica verifies the content that it receives. But above {@link
      * Limits#MAX_INLINE_BYTES} it receives none if it holds {@code digest} already, so a caller that must detect every
@@ -123,10 +129,15 @@ public final class ProtocolClient {
      * whole blob is verified against its digest before the sink gets the last chunk. A part of a large blob is protected
      * only by the node's checksums.
      */
-    public void download(Digest digest, long offset, long maxLength, BlobSink sink, Consumer<GetResult> callback) {
+    public void stream(Digest digest, long offset, long maxLength, ChunkSink sink, Consumer<GetResult> callback) {
         if (admitRange(offset, maxLength, callback)) {
-            transfers.download(digest, offset, maxLength, sink, callback);
+            new Download(context, new BlobRange(digest, offset, maxLength), sink, callback).start();
         }
+    }
+
+    /** As {@link #stream}, with a copy of each chunk in an array. */
+    public void download(Digest digest, long offset, long maxLength, BlobSink sink, Consumer<GetResult> callback) {
+        stream(digest, offset, maxLength, new CopyingSink(sink), callback);
     }
 
     /** An existence check by {@link Evidence#INDEX}. */
@@ -143,6 +154,16 @@ public final class ProtocolClient {
         } else if (admitOperation(callback)) {
             ExistenceBatch.startBatch(context, digests, evidence, callback);
         }
+    }
+
+    /** Ends every transfer with {@code error}, also those that start later. */
+    void abortTransfers(Failed error) {
+        context.abortTransfers(error);
+    }
+
+    /** Whether a source is reading a chunk, whose buffer only the loop can release. */
+    boolean hasPendingChunkReads() {
+        return context.pendingChunkReadCount > 0;
     }
 
     private void startWrite(Digest digest, BlobSource source, Consumer<PutResult> callback) {

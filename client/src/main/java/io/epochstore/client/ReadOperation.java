@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs {@link ReplicaAnswers#provesAbsent}.
+ * P6: one read. Valid content from any node, at any epoch, ends it. "Not found" needs an {@link AbsenceProof}.
  *
  * <p>It asks the node that {@link ReplicaSelector} prefers, and one more after each failure or tick. After the first "absent"
  * it asks all healthy nodes of all sets at once. If those give neither content nor a cover, it asks the former
@@ -33,9 +33,10 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final ReadQuery query;
-    final TrafficClass trafficClass;
-    final @Nullable Peer preferredHolder;
 
+    private final TrafficClass trafficClass;
+    private final @Nullable Peer preferredHolder;
+    private final boolean isHot;
     private final BiConsumer<GetResult, @Nullable Peer> callback;
     private @Nullable ReplicaAnswers answers;
     private int askedSeedCount;
@@ -48,11 +49,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             OperationContext context,
             ReadQuery query,
             @Nullable Peer preferredHolder,
+            boolean isHot,
             BiConsumer<GetResult, @Nullable Peer> callback) {
-        super(context, query instanceof ReadQuery.Range ? context.bulkReadTicks : context.smallReadTicks);
+        super(context, query.getBulkBytes() > 0 ? context.bulkReadTicks : context.smallReadTicks);
         this.query = query;
-        trafficClass = query instanceof ReadQuery.Range ? TrafficClass.BULK_READ : TrafficClass.SMALL_READ;
+        trafficClass = query.getBulkBytes() > 0 ? TrafficClass.BULK_READ : TrafficClass.SMALL_READ;
         this.preferredHolder = preferredHolder;
+        this.isHot = isHot;
         this.callback = callback;
     }
 
@@ -62,10 +65,12 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             ReadQuery query,
             @Nullable Peer preferredHolder,
             BiConsumer<GetResult, @Nullable Peer> callback) {
-        if (query instanceof ReadQuery.Inline && context.recentReads.recordRead(query.digest())) {
+        boolean isHot = (query instanceof ReadQuery.Inline || query instanceof ReadQuery.FirstChunk)
+                && context.recentReads.recordRead(query.digest());
+        if (isHot && query instanceof ReadQuery.Inline) {
             new HotRead(context, query, preferredHolder, callback).start();
         } else {
-            new ReadOperation(context, query, preferredHolder, callback).start();
+            new ReadOperation(context, query, preferredHolder, isHot, callback).start();
         }
     }
 
@@ -82,8 +87,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     /** Returns the index of the node to ask next, or -1. */
-    int findBestNode(ReplicaAnswers current) {
-        return ReplicaSelector.findNodeFromPrimary(current, trafficClass, preferredHolder, query.digest());
+    private int findBestNode(ReplicaAnswers current) {
+        return ReplicaSelector.findBestNode(
+                current, trafficClass, preferredHolder, query.digest(), isHot, context.loop.getRandom());
     }
 
     /** Called when a node answers "absent", at any epoch. */
@@ -133,7 +139,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             }
             askRemainingNodes(answers, isStalled());
         }
-        if (!answers.expectsPromptAnswer() && !answers.isCoveredByAbsent()) {
+        if (!answers.expectsPromptAnswer() && !answers.getProof().isCovered()) {
             failOver(answers);
         }
     }
@@ -210,7 +216,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             current.resetFailures();
         }
         if (isStalled()) {
-            if (!current.isCoveredByAbsent()) {
+            if (!current.getProof().isCovered()) {
                 current.includeFormerHolders();
             }
             askRemainingNodes(current, true);
@@ -284,21 +290,18 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
-        if (query instanceof ReadQuery.Range range) {
-            peer.sendContentRequest(
-                    trafficClass, query.createRequest(epoch), range.length(), BULK_TIMEOUT_NANOS, handler);
-        } else {
-            peer.sendContentRequest(trafficClass, query.createRequest(epoch), 0, REQUEST_TIMEOUT_NANOS, handler);
-        }
+        long timeoutNanos = trafficClass == TrafficClass.BULK_READ ? BULK_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS;
+        peer.sendContentRequest(trafficClass, query.createRequest(epoch), query.getBulkBytes(), timeoutNanos, handler);
     }
 
     /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */
     private boolean acceptContent(Peer peer, Response response) {
         if (response instanceof Content content) {
             if (query.isValid(content)) {
-                finish(new GetResult.Found(content.size(), content.bytes()), peer);
+                finish(new GetResult.Found(content.size(), content.payload()), peer);
                 return true;
             }
+            peer.reportDamage(query.digest());
             recordFailure(new Failure(
                     ErrorCode.DAMAGED_COPY,
                     "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));

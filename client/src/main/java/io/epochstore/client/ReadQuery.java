@@ -9,11 +9,36 @@ import io.epochstore.core.message.Response.Content;
 
 /** What one read asks of a node, and which answers are valid. */
 sealed interface ReadQuery {
+    /** What verifies the bytes of a {@link Range}. */
+    enum Verifier {
+        NODE,
+        /** The client, by the checksum that the node has stored. The range is a whole record. */
+        STORED_CHECKSUM,
+        /** The caller, once it has hashed the whole blob. */
+        BLOB_DIGEST
+    }
+
     Digest digest();
 
     BlobRequest createRequest(long epoch);
 
     boolean isValid(Content content);
+
+    /** Returns the most content that the answer can have if it travels on the bulk connection, and otherwise 0. */
+    default int getBulkBytes() {
+        return 0;
+    }
+
+    private static boolean isWholeBlob(Content content, Digest digest) {
+        return content.size() == content.payload().getLength()
+                && Digest.compute(content.bytes()).equals(digest);
+    }
+
+    /** A node that sends no checksum has verified the bytes itself. */
+    private static boolean matchesStoredChecksum(Content content) {
+        Integer storedChecksum = content.storedChecksum();
+        return storedChecksum == null || storedChecksum == content.payload().computeChecksum();
+    }
 
     /** The whole blob if it is small, and otherwise its size. */
     record Inline(Digest digest) implements ReadQuery {
@@ -27,8 +52,35 @@ sealed interface ReadQuery {
             if (content.size() > Limits.MAX_INLINE_BYTES) {
                 return content.size() <= Limits.MAX_BLOB_BYTES;
             }
-            return content.size() == content.bytes().length
-                    && Digest.compute(content.bytes()).equals(digest);
+            return isWholeBlob(content, digest);
+        }
+    }
+
+    /**
+     * The first chunk of a blob that the caller hashes as a whole, if it is large.
+     *
+     * @param canRestart whether the caller can start again after a digest mismatch, and so needs no checksum
+     */
+    record FirstChunk(Digest digest, boolean canRestart) implements ReadQuery {
+        @Override
+        public BlobRequest createRequest(long epoch) {
+            return new Read(epoch, digest, 0, Limits.CHUNK_BYTES, true);
+        }
+
+        @Override
+        public int getBulkBytes() {
+            return Limits.CHUNK_BYTES;
+        }
+
+        @Override
+        public boolean isValid(Content content) {
+            long size = content.size();
+            if (size <= Limits.MAX_INLINE_BYTES) {
+                return isWholeBlob(content, digest);
+            }
+            return size <= Limits.MAX_BLOB_BYTES
+                    && content.payload().getLength() == Math.min(size, Limits.CHUNK_BYTES)
+                    && (canRestart || size <= Limits.CHUNK_BYTES || matchesStoredChecksum(content));
         }
     }
 
@@ -41,20 +93,27 @@ sealed interface ReadQuery {
 
         @Override
         public boolean isValid(Content content) {
-            return content.bytes().length == 0;
+            return content.payload().getLength() == 0;
         }
     }
 
     /** A range of a blob whose size is known. */
-    record Range(Digest digest, long size, long offset, int length) implements ReadQuery {
+    record Range(Digest digest, long size, long offset, int length, Verifier verifier) implements ReadQuery {
         @Override
         public BlobRequest createRequest(long epoch) {
-            return new Read(epoch, digest, offset, length);
+            return new Read(epoch, digest, offset, length, verifier != Verifier.NODE);
+        }
+
+        @Override
+        public int getBulkBytes() {
+            return length;
         }
 
         @Override
         public boolean isValid(Content content) {
-            return content.size() == size && content.bytes().length == length;
+            return content.size() == size
+                    && content.payload().getLength() == length
+                    && (verifier == Verifier.BLOB_DIGEST || matchesStoredChecksum(content));
         }
     }
 }

@@ -2,14 +2,14 @@ package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
-import io.epochstore.core.map.CoverRule;
-import io.epochstore.core.map.NodeHealth;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** What the nodes of one route have said about one digest, at exactly the route's epoch, and what that proves. */
+/**
+ * The state of one digest's requests to the nodes of one route, from which an operation decides whom to ask next. Only answers
+ * at exactly the route's epoch count. What "absent" answers prove is up to {@link AbsenceProof}.
+ */
 final class ReplicaAnswers {
     /** The state of one node. */
     enum Answer {
@@ -27,8 +27,8 @@ final class ReplicaAnswers {
     final Route route;
     private final Answer[] answers;
 
-    /** Whether a current member has answered "absent" without an epoch lease. */
-    private boolean lacksLease;
+    /** Created on demand, since most reads find their blob. */
+    private @Nullable AbsenceProof proof;
 
     ReplicaAnswers(Route route) {
         this.route = route;
@@ -47,7 +47,16 @@ final class ReplicaAnswers {
 
     void recordAnswer(int index, Answer answer, boolean hasLease) {
         answers[index] = answer;
-        lacksLease |= answer == Answer.ABSENT && index < ReplicaSet.SIZE && !hasLease;
+        if (answer == Answer.ABSENT) {
+            getProof().recordAbsent(route.getPeer(index).getNodeId(), hasLease);
+        }
+    }
+
+    AbsenceProof getProof() {
+        if (proof == null) {
+            proof = new AbsenceProof(route.getMap(), route.getAssignment());
+        }
+        return proof;
     }
 
     /** Makes the former holders eligible to be asked. */
@@ -137,7 +146,7 @@ final class ReplicaAnswers {
                 return true;
             }
         }
-        return lacksLease;
+        return getProof().lacksLease();
     }
 
     /** P3: two current members have acknowledged a durable copy in one epoch. */
@@ -145,52 +154,9 @@ final class ReplicaAnswers {
         return countAnswers(Answer.ACKNOWLEDGED) >= ReplicaSet.WRITE_QUORUM;
     }
 
-    /**
-     * P6: the nodes that answered "absent" cover every set, and the map is fresh. The three current members show that only
-     * with their leases, since a second process of one name or a declared loss lets writes bypass all of them.
-     *
-     * @param freshEpoch the result of a linearizable ledger read that began after the operation did, or 0
-     */
-    boolean provesAbsent(long freshEpoch) {
-        boolean isMapFresh = freshEpoch == route.getEpoch()
-                || (!lacksLease
-                        && answers[0] == Answer.ABSENT
-                        && answers[1] == Answer.ABSENT
-                        && answers[2] == Answer.ABSENT);
-        return isMapFresh && isCoveredByAbsent();
-    }
-
-    boolean isCoveredByAbsent() {
-        // A set whose members are all declared lost has an empty cover, but "not found" still needs at least one
-        // answer.
-        return countAnswers(Answer.ABSENT) > 0
-                && CoverRule.coversAllSets(route.getMap(), route.getAssignment(), this::hasAnsweredAbsent);
-    }
-
-    /** Whether a cover is missing although all have answered "absent" but gone members and former holders that are not up. */
-    boolean isCoverUnattainable() {
-        for (int index = 0; index < answers.length; index++) {
-            NodeInfo node = route.getNode(index);
-            boolean isAnswerExpected = index < route.getMemberCount() ? !node.isGone() : node.health() == NodeHealth.UP;
-            if (isAnswerExpected && answers[index] != Answer.ABSENT) {
-                return false;
-            }
-        }
-        return !isCoveredByAbsent();
-    }
-
     private boolean expectsMemberAnswer() {
         for (int index = 0; index < route.getMemberCount(); index++) {
             if ((answers[index] == Answer.UNASKED || answers[index] == Answer.PENDING) && !route.isAvoided(index)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean hasAnsweredAbsent(int nodeId) {
-        for (int index = 0; index < answers.length; index++) {
-            if (answers[index] == Answer.ABSENT && route.getPeer(index).getNodeId() == nodeId) {
                 return true;
             }
         }

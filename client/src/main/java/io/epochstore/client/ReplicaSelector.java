@@ -22,16 +22,27 @@ final class ReplicaSelector {
 
     private ReplicaSelector() {}
 
-    /** Favors the primary replica of {@code digest}, so that only one replica caches the blob. */
-    static int findNodeFromPrimary(
-            ReplicaAnswers answers, TrafficClass trafficClass, @Nullable Peer preferredHolder, Digest digest) {
-        return findCheapestNode(answers, trafficClass, preferredHolder, Route.getPrimaryIndex(digest), true);
-    }
-
-    /** Favors no replica, so that the reads of a hot blob are spread over all of them. */
-    static int findLeastLoadedNode(
-            ReplicaAnswers answers, TrafficClass trafficClass, @Nullable Peer preferredHolder, RandomGenerator random) {
-        return findCheapestNode(answers, trafficClass, preferredHolder, random.nextInt(ReplicaSet.SIZE), false);
+    /**
+     * Favors a replica in this process, which needs no socket. Otherwise it favors the primary replica of {@code digest}, so
+     * that only one node caches the blob, unless the blob is hot and its reads are spread over all replicas.
+     */
+    static int findBestNode(
+            ReplicaAnswers answers,
+            TrafficClass trafficClass,
+            @Nullable Peer preferredHolder,
+            Digest digest,
+            boolean isHot,
+            RandomGenerator random) {
+        int localIndex = answers.route.getLocalIndex();
+        if (isHot && localIndex < 0) {
+            return findCheapestNode(answers, trafficClass, preferredHolder, random.nextInt(ReplicaSet.SIZE), false);
+        }
+        return findCheapestNode(
+                answers,
+                trafficClass,
+                preferredHolder,
+                localIndex < 0 ? Route.getPrimaryIndex(digest) : localIndex,
+                true);
     }
 
     /** Once a node has said "absent" the read is under way and needs the other answers, so a full window does not stop it. */

@@ -4,6 +4,7 @@ import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -213,11 +214,11 @@ final class ReplicaWrite extends WriteSequence {
             return;
         }
         switch (result) {
-            case ChunkResult.Chunk(byte[] content) ->
+            case ChunkResult.Chunk(Payload content) ->
                 peer.sendContentRequest(
                         getTrafficClass(),
                         new Put(attemptEpoch, operation.digest, content),
-                        content.length,
+                        content.getLength(),
                         REQUEST_TIMEOUT_NANOS,
                         this::handleWriteResponse);
             case Failed error -> operation.abort(error);

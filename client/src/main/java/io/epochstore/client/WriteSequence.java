@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -121,7 +122,8 @@ abstract class WriteSequence {
             stagedByteCount = 0;
         }
         StagingSink sink = new StagingSink(uploadId, stagedByteCount);
-        upload = new ChunkPipeline(context, source, null, sink, Limits.UPLOAD_WINDOW_CHUNKS);
+        upload = new ChunkPipeline(
+                context, source, null, sink, context.readAhead.createBudget(), Limits.UPLOAD_WINDOW_CHUNKS);
         upload.start(stagedByteCount, size, error -> endUpload(error, sink.hasNodeFailed));
     }
 
@@ -150,7 +152,7 @@ abstract class WriteSequence {
                 + (isLast ? chunk.size() * FLUSH_NANOS_PER_BYTE : 0);
     }
 
-    private final class StagingSink implements BlobSink {
+    private final class StagingSink implements ChunkSink {
         private final long stagedUploadId;
         private long offset;
         private boolean hasNodeFailed;
@@ -161,9 +163,9 @@ abstract class WriteSequence {
         }
 
         @Override
-        public void writeChunk(byte[] bytes, Consumer<@Nullable Failed> callback) {
+        public void writeChunk(Payload bytes, Consumer<@Nullable Failed> callback) {
             StageChunk chunk = new StageChunk(stagedUploadId, digest, size, offset, bytes);
-            offset += bytes.length;
+            offset += bytes.getLength();
             sendChunk(chunk, computeChunkTimeoutNanos(chunk), response -> {
                 if (response instanceof Done) {
                     callback.accept(null);

@@ -10,6 +10,7 @@ import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Forward;
@@ -137,6 +138,7 @@ final class ScriptedReplica implements RequestHandler {
                 yield readRange(new Read(epoch, digest, 0, isLarge ? 0 : Limits.MAX_INLINE_BYTES));
             }
             case Read read -> readRange(read);
+            case BlobRequest.ReportDamage _ -> Response.DONE;
             case Put put -> writeBlob(put.epoch(), put.digest(), put.payload().toArray());
             case Commit commit ->
                 writeBlob(

@@ -1,19 +1,29 @@
 package io.epochstore.core;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blob content, in an array, in pooled buffers or in a {@link FileRange}. The latter two carry large content between a socket and the disk without a copy
- * on the heap. They are reference-counted, and any thread may read them while it is covered by a reference.
+ * Blob content on its way between sockets, disks and callers. It is immutable, and any thread may read it.
+ *
+ * <p>A payload that is passed to a method or a callback, also inside a message, is borrowed until that call returns. Whoever
+ * needs it for longer calls {@link #retain}, and later {@link #release} on the same object. Whoever allocates one releases it.
+ *
+ * <p>Large content is in pooled buffers or in a {@link FileRange}. Small content is in an array, for which one copy costs
+ * less than a reference count, so that both calls do nothing.
  */
 public final class Payload {
+    public static final Payload EMPTY = new Payload(new byte[0]);
+
     private final int length;
     private byte @Nullable [] array;
     private List<ByteBuf> buffers = List.of();
@@ -52,10 +62,62 @@ public final class Payload {
     }
 
     public @Nullable FileRange findRange() {
-        return range;
+        return findRangeChecksum() == null ? null : range;
     }
 
+    /** Returns the checksum that must travel with a verified file range, or null for any other payload. */
+    public @Nullable Integer findRangeChecksum() {
+        return range == null ? null : range.checksum();
+    }
+
+    /** Returns a view of {@code sliceLength} bytes from {@code offset}, which is borrowed from this payload. */
+    public Payload slice(int offset, int sliceLength) {
+        Objects.checkFromIndexSize(offset, sliceLength, length);
+        if (sliceLength == length) {
+            return this;
+        }
+        checkInMemory();
+        if (array != null) {
+            return new Payload(
+                    List.of(Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(array, offset, sliceLength))));
+        }
+        List<ByteBuf> slices = new ArrayList<>();
+        int bufferOffset = 0;
+        for (ByteBuf buffer : buffers) {
+            int start = Math.max(offset - bufferOffset, 0);
+            int end = Math.min(offset + sliceLength - bufferOffset, buffer.readableBytes());
+            if (start < end) {
+                slices.add(buffer.slice(buffer.readerIndex() + start, end - start));
+            }
+            bufferOffset += buffer.readableBytes();
+        }
+        return new Payload(slices);
+    }
+
+    /** Returns the content, without a copy, in a buffer that the caller or a channel must release. */
+    public ByteBuf toRetainedBuffer() {
+        checkInMemory();
+        if (array != null) {
+            return Unpooled.wrappedBuffer(array);
+        }
+        ByteBuf[] slices =
+                buffers.stream().map(buffer -> buffer.slice().retain()).toArray(ByteBuf[]::new);
+        return Unpooled.wrappedBuffer(slices);
+    }
+
+    /** Returns borrowed views of the content, for a gathering write. */
+    public ByteBuffer[] toByteBuffers() {
+        List<ByteBuffer> parts = new ArrayList<>();
+        forEachPart(parts::add);
+        return parts.toArray(ByteBuffer[]::new);
+    }
+
+    /** Returns the CRC32C. */
     public int computeChecksum() {
+        Integer rangeChecksum = findRangeChecksum();
+        if (rangeChecksum != null) {
+            return rangeChecksum;
+        }
         CRC32C checksum = new CRC32C();
         forEachPart(checksum::update);
         return (int) checksum.getValue();
@@ -73,9 +135,7 @@ public final class Payload {
 
     /** Passes the content to {@code reader}, in order. */
     public void forEachPart(Consumer<ByteBuffer> reader) {
-        if (range != null) {
-            throw new IllegalStateException("the payload is a file range");
-        }
+        checkInMemory();
         if (array != null) {
             reader.accept(ByteBuffer.wrap(array));
         }
@@ -117,18 +177,15 @@ public final class Payload {
         }
     }
 
-    /** Replaces the buffers with a copy, for a receiver that has no reference to them. */
-    public void moveToHeap() {
-        array = toArray();
-        buffers = List.of();
-        views = List.of();
-    }
+    /** Does nothing, since every receiver retains what it keeps. */
+    public void moveToHeap() {}
 
-    public void retain() {
+    public Payload retain() {
         buffers.forEach(ByteBuf::retain);
         if (range != null) {
             range.channelReferences().retain();
         }
+        return this;
     }
 
     public void release() {
@@ -138,8 +195,29 @@ public final class Payload {
         }
     }
 
+    /** Retains this payload until the returned callback, which must be called once, has run {@code callback}. */
+    public <T> Consumer<T> retainUntil(Consumer<T> callback) {
+        if (array != null) {
+            return callback;
+        }
+        retain();
+        return result -> {
+            try {
+                callback.accept(result);
+            } finally {
+                release();
+            }
+        };
+    }
+
     @Override
     public String toString() {
         return "Payload[length=" + length + "]";
+    }
+
+    private void checkInMemory() {
+        if (range != null) {
+            throw new IllegalStateException("the payload is a file range");
+        }
     }
 }

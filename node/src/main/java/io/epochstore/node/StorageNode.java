@@ -135,6 +135,7 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.ReadInline read -> readHandler.handleReadInline(read, responder);
             case BlobRequest.Put put -> writeHandler.handlePut(put, responder);
             case BlobRequest.Read read -> readHandler.handleRead(read, responder);
+            case BlobRequest.ReportDamage report -> readHandler.handleDamageReport(report.digest(), responder);
             case BlobRequest.CheckDigests check -> existenceHandler.handleCheckDigests(check, responder);
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);

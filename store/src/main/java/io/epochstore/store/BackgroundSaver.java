@@ -54,7 +54,7 @@ final class BackgroundSaver {
     /** Tells {@code callback} that {@code version} is durable, or why it cannot be saved. */
     void awaitSave(long version, Consumer<WriteResult> callback) {
         WriteResult refusal =
-                isSuspended ? WriteResult.OVERLOADED : context.tasks().checkWritable();
+                isSuspended ? WriteResult.UNAVAILABLE : context.tasks().checkWritable();
         if (isSaved(version) || refusal != WriteResult.OK) {
             callback.accept(isSaved(version) ? WriteResult.OK : refusal);
         } else {

@@ -8,8 +8,6 @@ import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +25,11 @@ final class BlobReader {
     /**
      * What a read on the pool returns.
      *
-     * @param payload null if the copy failed verification
+     * @param found null if the copy failed verification
      * @param openedSegment the segment file that the read had to open
      */
     private record Outcome(
-            @Nullable Payload payload, @Nullable DiskFile openedSegment) {}
+            ReadResult.@Nullable Found found, @Nullable DiskFile openedSegment) {}
 
     private final StoreContext context;
     private final SegmentHandles handles;
@@ -49,7 +47,7 @@ final class BlobReader {
         usesFileRanges = true;
     }
 
-    void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+    void readBlob(Digest digest, long offset, int maxLength, boolean shouldVerify, Consumer<ReadResult> callback) {
         if (offset < 0 || maxLength < 0) {
             throw new IllegalArgumentException("offset=%d or maxLength=%d is negative".formatted(offset, maxLength));
         }
@@ -59,7 +57,7 @@ final class BlobReader {
         } else if (context.index().isDamaged(copy)) {
             verifyAndRead(digest, offset, maxLength, callback);
         } else {
-            readCopy(copy, offset, Math.clamp(copy.size() - offset, 0, maxLength), callback);
+            readCopy(copy, offset, Math.clamp(copy.size() - offset, 0, maxLength), shouldVerify, callback);
         }
     }
 
@@ -77,12 +75,14 @@ final class BlobReader {
     }
 
     /** Reads a range within the blob, and at least one record. */
-    void readOnPool(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
+    void readOnPool(RangeRead read, Consumer<ReadResult> callback) {
         if (queuedBytes >= context.options().maxQueuedBytes() || context.tasks().isClosing()) {
-            callback.accept(ReadResult.Miss.OVERLOADED);
+            callback.accept(context.tasks().isClosing() ? ReadResult.Miss.UNAVAILABLE : ReadResult.Miss.OVERLOADED);
             return;
         }
-        long charge = Math.max(length, Math.clamp(copy.size(), MIN_QUEUED_BYTES, Limits.CHUNK_BYTES));
+        Copy copy = read.copy();
+        long recordBytes = read.shouldVerify() ? Math.min(copy.size(), Limits.CHUNK_BYTES) : 0;
+        long charge = Math.max(Math.max(read.length(), recordBytes), MIN_QUEUED_BYTES);
         queuedBytes += charge;
         SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
         Runnable release = () -> {
@@ -94,20 +94,18 @@ final class BlobReader {
         context.tasks()
                 .submit(
                         context.executors().read(),
-                        () -> handle == null
-                                ? openAndRead(copy, offset, length)
-                                : new Outcome(readRange(handle.file, copy, offset, length), null),
+                        () -> handle == null ? openAndRead(read) : new Outcome(readRange(handle.file, read), null),
                         outcome -> {
                             release.run();
-                            completeRead(copy, offset, length, outcome, callback);
+                            completeRead(read, outcome, callback);
                         },
                         failure -> {
                             release.run();
                             if (failure instanceof DescriptorLimitException) {
                                 LOG.warn("cannot open file={}: {}", copy.getFileName(), failure.toString());
-                                callback.accept(ReadResult.Miss.OVERLOADED);
+                                callback.accept(ReadResult.Miss.UNAVAILABLE);
                             } else {
-                                failRead(copy, offset, length, failure.toString(), callback);
+                                failRead(read, failure.toString(), callback);
                             }
                         });
     }
@@ -116,47 +114,69 @@ final class BlobReader {
     private void verifyAndRead(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
         verifier.verifyBlob(digest, state -> {
             switch (state) {
-                case DURABLE, ABSENT -> readBlob(digest, offset, maxLength, callback);
+                case DURABLE, ABSENT -> readBlob(digest, offset, maxLength, true, callback);
                 case DAMAGED, PENDING -> callback.accept(ReadResult.Miss.DAMAGED);
             }
         });
     }
 
-    private void readCopy(Copy copy, long offset, int length, Consumer<ReadResult> callback) {
+    private void readCopy(Copy copy, long offset, int length, boolean shouldVerify, Consumer<ReadResult> callback) {
+        if (!shouldVerify && tryLendFileRange(new RangeRead(copy, offset, length, false), callback)) {
+            return;
+        }
         byte[] bytes = length == 0 ? new byte[0] : readCachedBlob(copy);
         if (bytes == null) {
-            readOnPool(copy, offset, length, callback);
+            readOnPool(new RangeRead(copy, offset, length, shouldVerify), callback);
         } else {
-            callback.accept(new ReadResult.Found(copy.size(), new Payload(sliceBytes(bytes, (int) offset, length))));
+            Payload content = new Payload(RangeRead.sliceBytes(bytes, (int) offset, length));
+            callback.accept(new ReadResult.Found(copy.size(), null, content));
         }
     }
 
-    private void completeRead(Copy copy, long offset, int length, Outcome outcome, Consumer<ReadResult> callback) {
+    /** Answers on the loop if the segment is open and the bytes are cached, since that touches none of them. */
+    private boolean tryLendFileRange(RangeRead read, Consumer<ReadResult> callback) {
+        DiskFile file = usesFileRanges ? handles.findFile(read.copy().segmentId()) : null;
+        ReadResult.Found found = file == null ? null : read.findFileRange(context.format(), file);
+        if (found != null) {
+            lendResult(found, callback);
+        }
+        return found != null;
+    }
+
+    private void completeRead(RangeRead read, Outcome outcome, Consumer<ReadResult> callback) {
         if (outcome.openedSegment() != null) {
-            handles.adoptFile(copy.segmentId(), outcome.openedSegment());
+            handles.adoptFile(read.copy().segmentId(), outcome.openedSegment());
         }
-        if (outcome.payload() != null) {
-            callback.accept(new ReadResult.Found(copy.size(), outcome.payload()));
+        if (outcome.found() != null) {
+            lendResult(outcome.found(), callback);
         } else {
-            failRead(copy, offset, length, StoreContext.INVALID_RECORD, callback);
+            failRead(read, StoreContext.INVALID_RECORD, callback);
         }
     }
 
-    private void failRead(Copy copy, long offset, int length, String cause, Consumer<ReadResult> callback) {
-        if (context.reportDamage(copy, (int) (offset / Limits.CHUNK_BYTES), cause)) {
+    private static void lendResult(ReadResult.Found found, Consumer<ReadResult> callback) {
+        try {
+            callback.accept(found);
+        } finally {
+            found.payload().release();
+        }
+    }
+
+    private void failRead(RangeRead read, String cause, Consumer<ReadResult> callback) {
+        if (context.reportDamage(read.copy(), read.getChunkIndex(), cause)) {
             callback.accept(ReadResult.Miss.DAMAGED);
         } else {
-            readBlob(copy.digest(), offset, length, callback);
+            readBlob(read.copy().digest(), read.offset(), read.length(), true, callback);
         }
     }
 
-    private Outcome openAndRead(Copy copy, long offset, int length) throws IOException {
-        DiskFile file = context.disk().openFile(copy.getFileName());
+    private Outcome openAndRead(RangeRead read) throws IOException {
+        DiskFile file = context.disk().openFile(read.copy().getFileName());
         DiskFile retainedFile = null;
         try {
-            Payload payload = readRange(file, copy, offset, length);
-            retainedFile = copy.hasOwnFile() ? null : file;
-            return new Outcome(payload, retainedFile);
+            ReadResult.Found found = readRange(file, read);
+            retainedFile = read.copy().hasOwnFile() ? null : file;
+            return new Outcome(found, retainedFile);
         } finally {
             if (retainedFile == null) {
                 file.close();
@@ -164,39 +184,8 @@ final class BlobReader {
         }
     }
 
-    private @Nullable Payload readRange(DiskFile file, Copy copy, long offset, int length) throws IOException {
-        int chunkIndex = (int) (offset / Limits.CHUNK_BYTES);
-        if (length > Limits.MAX_INLINE_BYTES
-                && offset % Limits.CHUNK_BYTES == 0
-                && length == RecordFormat.getChunkLength(copy.size(), chunkIndex)) {
-            Payload range =
-                    usesFileRanges && !copy.hasOwnFile() ? context.format().findCachedRange(file, copy) : null;
-            return range != null ? range : context.format().readChunkToBuffer(file, copy, chunkIndex);
-        }
-        byte[] bytes = copyRange(file, copy, offset, length);
-        return bytes == null ? null : new Payload(bytes);
-    }
-
-    private byte @Nullable [] copyRange(DiskFile file, Copy copy, long offset, int length) throws IOException {
-        ByteBuffer range = null;
-        long next = offset;
-        do {
-            RecordFormat.Content chunk = context.format().readChunk(file, copy, (int) (next / Limits.CHUNK_BYTES));
-            if (chunk == null) {
-                return null;
-            }
-            int start = (int) (next % Limits.CHUNK_BYTES);
-            int count = (int) Math.min(chunk.bytes().length - start, offset + length - next);
-            if (count == length) {
-                return sliceBytes(chunk.bytes(), start, length);
-            }
-            range = (range == null ? ByteBuffer.allocate(length) : range).put(chunk.bytes(), start, count);
-            next += count;
-        } while (next < offset + length);
-        return range.array();
-    }
-
-    private static byte[] sliceBytes(byte[] bytes, int offset, int length) {
-        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+    private ReadResult.@Nullable Found readRange(DiskFile file, RangeRead read) throws IOException {
+        ReadResult.Found range = usesFileRanges ? read.findFileRange(context.format(), file) : null;
+        return range != null ? range : read.readContent(context.format(), file);
     }
 }

@@ -17,8 +17,7 @@ import java.util.function.IntPredicate;
  * The blobs, digest logs and sync cursors on one node's disk.
  *
  * <p>Confined to one event loop. No method blocks on the disk. A callback runs exactly once, on the loop, possibly before
- * the method returns. The caller must not modify an array that it has passed in or received, and
- * keeps a reference to a payload that it has passed in until the callback.
+ * the method returns. The caller must not modify an array that it has passed in or received.
  */
 public interface BlobStore {
     /** Returns the random ID that the data directory got when it was formatted. */
@@ -64,6 +63,9 @@ public interface BlobStore {
      * it passes a verification first.
      */
     void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+
+    /** As {@link #readBlob}, for a reader that verifies the bytes itself. A copy with undetected damage is served. */
+    void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
 
     /**
      * Reads the whole copy from its file, compares it with {@code digest}, and sets or clears its damage. Answers {@link

@@ -113,7 +113,7 @@ final class DiskTasks {
         if (hasFailed) {
             return WriteResult.DISK_ERROR;
         }
-        return isClosing ? WriteResult.OVERLOADED : WriteResult.OK;
+        return isClosing ? WriteResult.UNAVAILABLE : WriteResult.OK;
     }
 
     /** Refuses new work, and runs {@code callback} once no task is in progress. */

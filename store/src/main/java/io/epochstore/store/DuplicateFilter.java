@@ -1,7 +1,6 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayDeque;
@@ -47,9 +46,11 @@ final class DuplicateFilter {
         }
         long readId = ++lastReadId;
         runningReadIds.add(readId);
-        reader.readOnPool(copy, 0, (int) copy.size(), result -> {
+        reader.readOnPool(new RangeRead(copy, 0, (int) copy.size(), true), result -> {
             if (result == ReadResult.Miss.OVERLOADED) {
                 callback.accept(WriteResult.OVERLOADED);
+            } else if (result == ReadResult.Miss.UNAVAILABLE) {
+                callback.accept(WriteResult.UNAVAILABLE);
             } else {
                 completeAppend(digest, content, matchesContent(result, content), callback);
             }
@@ -91,14 +92,9 @@ final class DuplicateFilter {
         commits.submitWrite(new Write(digest, content.getLength(), append), callback);
     }
 
-    /** Releases the payload of {@code result}. Compares checksums, since that is all that a file range offers. */
+    /** Compares checksums, since that is all that a file range offers. */
     private static boolean matchesContent(ReadResult result, Payload content) {
-        if (!(result instanceof ReadResult.Found(long _, Payload stored))) {
-            return false;
-        }
-        FileRange range = stored.findRange();
-        int storedChecksum = range == null ? stored.computeChecksum() : range.checksum();
-        stored.release();
-        return storedChecksum == content.computeChecksum();
+        return result instanceof ReadResult.Found found
+                && found.payload().computeChecksum() == content.computeChecksum();
     }
 }

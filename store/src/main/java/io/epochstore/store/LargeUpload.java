@@ -90,7 +90,7 @@ final class LargeUpload implements BlobStore.Upload {
         }
         // The checksum is computed on the loop, since the writer limits a stream. See journal/large-blobs.md.
         Payload header = context.format().encodeChunkHeader(digest, receivedCount, content, writeTimeMillis);
-        unansweredChunks.add(new Chunk(receivedCount++, header, content, callback));
+        unansweredChunks.add(new Chunk(receivedCount++, header, content, content.retainUntil(callback)));
         hasher.addChunk(content, this::recordHashedChunk);
         advance();
     }
@@ -115,7 +115,7 @@ final class LargeUpload implements BlobStore.Upload {
 
     @Override
     public void abort() {
-        fail(WriteResult.OVERLOADED);
+        fail(WriteResult.ABORTED);
     }
 
     private void advance() {

@@ -1,14 +1,16 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Payload;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of a read from a {@link BlobStore}. */
 public sealed interface ReadResult {
     /**
-     * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end. The
-     * receiver gets one reference to {@code payload}.
+     * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end.
+     *
+     * @param storedChecksum the CRC32C in the record's header, if {@code payload} is a whole record that was not verified
      */
-    record Found(long size, Payload payload) implements ReadResult {}
+    record Found(long size, @Nullable Integer storedChecksum, Payload payload) implements ReadResult {}
 
     /** Why there are no bytes. */
     enum Miss implements ReadResult {
@@ -16,6 +18,8 @@ public sealed interface ReadResult {
         ABSENT,
         DAMAGED,
         /** The store's read queue is full. */
-        OVERLOADED
+        OVERLOADED,
+        /** The store is closing, or the process has no free file descriptor. */
+        UNAVAILABLE
     }
 }

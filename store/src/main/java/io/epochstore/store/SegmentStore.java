@@ -125,7 +125,7 @@ public final class SegmentStore implements BlobStore {
 
     /**
      * Completes the accepted writes, saves the cursors and the metadata, closes all files, and runs {@code callback}.
-     * Later writes, and reads that need the disk, are refused as overloaded. A store that is never closed loses nothing.
+     * Later writes, and reads that need the disk, are refused as unavailable. A store that is never closed loses nothing.
      */
     public void close(Runnable callback) {
         DiskTasks tasks = context.tasks();
@@ -140,7 +140,7 @@ public final class SegmentStore implements BlobStore {
     }
 
     /**
-     * Lets a read of a whole cached blob of up to one chunk return a file range, which raises the rate of 1 MiB reads by
+     * Lets a large read of cached content return a file range, which raises the rate of 1 MiB reads by
      * over a third. Off by default, since only a socket without TLS can send a range; a node turns it on if it has no
      * credentials. See {@code journal/large-blobs.md}.
      */
@@ -211,7 +211,12 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, callback);
+        reader.readBlob(digest, offset, maxLength, true, callback);
+    }
+
+    @Override
+    public void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+        reader.readBlob(digest, offset, maxLength, false, callback);
     }
 
     @Override
@@ -229,7 +234,7 @@ public final class SegmentStore implements BlobStore {
     @Override
     public void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback) {
         checkWrite(content.getLength(), Limits.CHUNK_BYTES);
-        duplicateFilter.appendBlob(digest, content, callback);
+        duplicateFilter.appendBlob(digest, content, content.retainUntil(callback));
     }
 
     @Override

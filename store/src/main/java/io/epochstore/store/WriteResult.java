@@ -6,6 +6,10 @@ public enum WriteResult {
     NO_SPACE,
     /** The store's write queue is full. */
     OVERLOADED,
+    /** The store is starting or closing, or the process has no free file descriptor. */
+    UNAVAILABLE,
+    /** The upload was aborted. */
+    ABORTED,
     DIGEST_MISMATCH,
     /** A write or an fsync failed. */
     DISK_ERROR

@@ -116,13 +116,11 @@ final class LocalStoreTest {
     }
 
     private static ReadResult readChunk(RealStoreFixture fixture, TestBlob blob, int offset) {
-        return fixture.awaitResult(
-                callback -> fixture.store.readBlob(blob.digest(), offset, Limits.CHUNK_BYTES, callback));
+        return fixture.readRange(blob.digest(), offset, Limits.CHUNK_BYTES);
     }
 
     private static boolean isReadable(RealStoreFixture fixture, TestBlob blob) {
-        ReadResult result =
-                fixture.awaitResult(callback -> fixture.store.readBlob(blob.digest(), 0, Integer.MAX_VALUE, callback));
+        ReadResult result = fixture.readRange(blob.digest(), 0, Integer.MAX_VALUE);
         return result instanceof ReadResult.Found found && Arrays.equals(StoreFixture.takeBytes(found), blob.content());
     }
 }

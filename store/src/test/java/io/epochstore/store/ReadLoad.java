@@ -38,7 +38,7 @@ final class ReadLoad {
             outstandingCount++;
             fixture.store.readBlob(AppendLoad.getDigest(index), 0, Integer.MAX_VALUE, result -> {
                 if (!(result instanceof ReadResult.Found found)
-                        || !Arrays.equals(StoreFixture.takeBytes(found), source.getContent(index))) {
+                        || !Arrays.equals(found.payload().toArray(), source.getContent(index))) {
                     throw new IllegalStateException("read of index=%d returned %s".formatted(index, result));
                 }
                 outstandingCount--;

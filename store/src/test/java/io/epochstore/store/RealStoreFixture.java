@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Digest;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,11 @@ final class RealStoreFixture implements AutoCloseable {
     }
 
     /** Runs {@code call} on the loop, and returns what it passes to its callback. */
+    /** The caller releases the payload of the result. */
+    ReadResult readRange(Digest digest, long offset, int maxLength) {
+        return awaitResult(callback -> store.readBlob(digest, offset, maxLength, StoreFixture.retainResult(callback)));
+    }
+
     <T> T awaitResult(Consumer<Consumer<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         loop.execute(() -> call.accept(result::complete));

@@ -181,7 +181,7 @@ final class SegmentStoreTest {
         upload.abort();
         fixture.runForSeconds(2);
 
-        assertThat(results).hasSize(4).containsOnly(WriteResult.OVERLOADED);
+        assertThat(results).hasSize(4).containsOnly(WriteResult.ABORTED);
         assertThat(fixture.listFiles(".staged")).isEmpty();
         assertThat(fixture.store.getStatus().freeBytes()).isEqualTo(expectedFreeBytes);
     }

@@ -104,7 +104,7 @@ final class StoreFixture {
     }
 
     ReadResult readRange(TestBlob blob, long offset, int maxLength) {
-        return awaitResult(callback -> store.readBlob(blob.digest(), offset, maxLength, callback));
+        return awaitResult(callback -> store.readBlob(blob.digest(), offset, maxLength, retainResult(callback)));
     }
 
     CopyState verifyBlob(TestBlob blob) {
@@ -122,6 +122,15 @@ final class StoreFixture {
     /** Returns the files that have the blob's bytes. The store is not asked. */
     List<String> listFilesWithBlob(TestBlob blob) {
         return disk.listFilesWithBlob(blob.digest(), blob.content());
+    }
+
+    static Consumer<ReadResult> retainResult(Consumer<ReadResult> callback) {
+        return result -> {
+            if (result instanceof ReadResult.Found found) {
+                found.payload().retain();
+            }
+            callback.accept(result);
+        };
     }
 
     /** Returns the content as an array, and releases the payload. */

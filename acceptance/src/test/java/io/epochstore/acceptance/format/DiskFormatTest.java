@@ -125,12 +125,14 @@ class DiskFormatTest {
         for (long offset = 0, size = 1; offset < size; offset += Limits.CHUNK_BYTES) {
             long chunkOffset = offset;
             ReadResult result =
-                    awaitResult(callback -> store.readBlob(digest, chunkOffset, Limits.CHUNK_BYTES, callback));
+                    awaitResult(callback -> store.readBlob(digest, chunkOffset, Limits.CHUNK_BYTES, chunk -> {
+                if (chunk instanceof ReadResult.Found found) {
+                    found.payload().forEachPart(hasher::update);
+                }
+                callback.accept(chunk);
+            }));
             assertThat(result).as("the read of digest=%s", digest).isInstanceOf(ReadResult.Found.class);
-            ReadResult.Found found = (ReadResult.Found) result;
-            hasher.update(found.payload().toArray());
-            found.payload().release();
-            size = found.size();
+            size = ((ReadResult.Found) result).size();
         }
         return Digest.fromBytes(hasher.digest());
     }

@@ -1,5 +1,7 @@
 package io.epochstore.client.routing;
 
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
@@ -32,6 +34,7 @@ public final class Peer {
     static final int SEED_ID = -1;
 
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -118,6 +121,11 @@ public final class Peer {
             }
             handler.accept(response);
         });
+    }
+
+    /** Has the node verify its copy of {@code digest}. If the report is lost, the next reader or the scrub finds the damage. */
+    public void reportDamage(Digest digest) {
+        sendRequest(Lane.INTERACTIVE, new BlobRequest.ReportDamage(digest), REPORT_TIMEOUT_NANOS, _ -> {});
     }
 
     /** Whether reads should prefer other nodes. Probes an impaired node if that is due. */

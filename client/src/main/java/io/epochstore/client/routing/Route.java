@@ -8,6 +8,7 @@ import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that may hold blobs of one partition, according to one map. Indexes 0 to 2 are the current members. The members
@@ -24,8 +25,9 @@ public final class Route {
     private final Peer[] peers;
     private final int[] ranks;
     private final int memberCount;
+    private int localIndex = -1;
 
-    Route(ClusterMap map, Assignment assignment, Function<NodeInfo, Peer> peerLookup) {
+    Route(ClusterMap map, Assignment assignment, @Nullable String localNodeName, Function<NodeInfo, Peer> peerLookup) {
         this.map = map;
         this.assignment = assignment;
         List<Integer> nodeIds = new ArrayList<>(assignment.listAssignedNodeIds());
@@ -36,6 +38,9 @@ public final class Route {
         for (int index = 0; index < peers.length; index++) {
             NodeInfo node = map.getNode(nodeIds.get(index));
             peers[index] = peerLookup.apply(node);
+            if (index < ReplicaSet.SIZE && node.name().equals(localNodeName)) {
+                localIndex = index;
+            }
             if (!node.isLive()) {
                 ranks[index] = NOT_LIVE_RANK;
             } else if (index >= ReplicaSet.SIZE) {
@@ -61,6 +66,11 @@ public final class Route {
     /** Returns the index of the current member at which all clients read {@code digest}, so that one node caches it. */
     public static int getPrimaryIndex(Digest digest) {
         return Math.floorMod(digest.word1(), ReplicaSet.SIZE);
+    }
+
+    /** Returns the index of the current member that runs in the client's own process, or -1. */
+    public int getLocalIndex() {
+        return localIndex;
     }
 
     public int getPeerCount() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private final EventLoop loop;
     private final Transport transport;
+    private final @Nullable String localNodeName;
     private final IntPredicate isSuspected;
     private final List<Peer> seeds;
     private final HedgePolicy hedgePolicy;
@@ -33,9 +34,15 @@ public final class Router {
     private int nextSeedIndex;
 
     public Router(
-            EventLoop loop, Transport transport, List<Endpoint> seeds, IntPredicate isSuspected, Runnable mapListener) {
+            EventLoop loop,
+            Transport transport,
+            List<Endpoint> seeds,
+            @Nullable String localNodeName,
+            IntPredicate isSuspected,
+            Runnable mapListener) {
         this.loop = loop;
         this.transport = transport;
+        this.localNodeName = localNodeName;
         this.isSuspected = isSuspected;
         this.mapListener = mapListener;
         hedgePolicy = new HedgePolicy(loop);
@@ -89,7 +96,7 @@ public final class Router {
         int partition = map.getPartition(digest);
         Route route = routes[partition];
         if (route == null) {
-            route = new Route(map, map.getAssignment(partition), this::getPeer);
+            route = new Route(map, map.getAssignment(partition), localNodeName, this::getPeer);
             routes[partition] = route;
         }
         return route;

@@ -13,9 +13,17 @@ public sealed interface BlobRequest extends Request {
     /**
      * Reads up to {@code maxLength} bytes from {@code offset}, which is at most {@link Limits#CHUNK_BYTES}. Answered by
      * {@link Response.Content} at any epoch, or by {@link Response.Absent}.
+     *
+     * @param isVerifiedByReader whether the node may send the bytes without verifying them. The reader compares them with
+     *     the stored checksum or with the digest, and sends {@link ReportDamage} if they differ
      */
     @Tag(10)
-    record Read(long epoch, Digest digest, long offset, int maxLength) implements BlobRequest {}
+    record Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader)
+            implements BlobRequest {
+        public Read(long epoch, Digest digest, long offset, int maxLength) {
+            this(epoch, digest, offset, maxLength, false);
+        }
+    }
 
     /**
      * Reads a whole blob of up to {@link Limits#MAX_INLINE_BYTES}. As {@link Read}, but the answer for a larger blob has
@@ -114,4 +122,11 @@ public sealed interface BlobRequest extends Request {
             PayloadCarrier.visitPayloads(write, action);
         }
     }
+
+    /**
+     * Tells a node that it may have sent wrong content. It verifies its copy, and repairs it if it is damaged. Answered at once
+     * by {@link Response.Done}.
+     */
+    @Tag(18)
+    record ReportDamage(Digest digest) implements BlobRequest {}
 }

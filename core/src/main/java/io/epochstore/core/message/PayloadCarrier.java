@@ -3,10 +3,7 @@ package io.epochstore.core.message;
 import io.epochstore.core.Payload;
 import java.util.function.Consumer;
 
-/**
- * A message with blob content. The payloads of a request are valid until it is answered. A responder takes over one
- * reference to each payload of the response, and a requester receives them on the heap.
- */
+/** A message with blob content. Transports, handlers and responders all borrow it, by the rule of {@link Payload}. */
 public interface PayloadCarrier {
     void forEachPayload(Consumer<Payload> action);
 

@@ -73,7 +73,7 @@ public final class ChunkedUpload {
             callback.accept(result);
             return;
         }
-        chunks.computeIfAbsent(offset, key -> new Chunk(content)).callbacks.add(callback);
+        chunks.computeIfAbsent(offset, key -> new Chunk(content)).callbacks.add(content.retainUntil(callback));
         for (Chunk next = chunks.get(submittedBytes); next != null; next = chunks.get(submittedBytes)) {
             long chunkOffset = submittedBytes;
             submittedBytes += next.content.getLength();
@@ -85,8 +85,12 @@ public final class ChunkedUpload {
         upload.commit(callback);
     }
 
-    /** Deletes what was staged, and fails the chunks in progress with {@code reason}. */
-    public void abort(WriteResult reason) {
+    /** Deletes what was staged, and fails the chunks in progress. */
+    public void abort() {
+        fail(WriteResult.ABORTED);
+    }
+
+    private void fail(WriteResult reason) {
         if (result == WriteResult.OK) {
             result = reason;
             List<Chunk> failedChunks = List.copyOf(chunks.values());
@@ -98,7 +102,7 @@ public final class ChunkedUpload {
 
     private void completeChunk(long offset, WriteResult chunkResult) {
         if (chunkResult != WriteResult.OK) {
-            abort(chunkResult);
+            fail(chunkResult);
             return;
         }
         Chunk chunk = chunks.remove(offset);

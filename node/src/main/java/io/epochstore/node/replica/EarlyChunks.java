@@ -29,7 +29,7 @@ final class EarlyChunks {
     }
 
     void holdChunk(StageChunk chunk, Consumer<Response> responder) {
-        var waiter = new Waiter(chunk, responder);
+        var waiter = new Waiter(chunk, chunk.payload().retainUntil(responder));
         if (waiters.size() >= MAX_COUNT) {
             refuseChunk(waiter);
             return;

@@ -14,6 +14,8 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.ReadResult;
 import io.epochstore.store.index.CopyState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -25,11 +27,21 @@ public final class ReadHandler {
     /** A copy can appear between a miss and the "absent" check. This bounds how often the read then starts again. */
     private static final int MAX_ATTEMPTS = 3;
 
+    /** Further reports are ignored, so that readers cannot crowd out the verifications that writes and releases need. */
+    private static final int MAX_REPORTED_COPIES = 16;
+
+    private enum Mode {
+        INLINE,
+        RANGE,
+        UNVERIFIED_RANGE
+    }
+
     private final NodeContext context;
     private final LeaseKeeper lease;
     private final HotBlobCache cache;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
+    private final Set<Digest> reportedDigests = new HashSet<>();
 
     public ReadHandler(
             NodeContext context, LeaseKeeper lease, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
@@ -46,7 +58,8 @@ public final class ReadHandler {
     public void handleReadInline(ReadInline request, Consumer<Response> responder) {
         byte[] content = cache.findBlob(request.digest());
         if (content == null) {
-            new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, true, responder).readCopy();
+            new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, Mode.INLINE, responder)
+                    .readCopy();
         } else {
             recordRead(content.length, 0);
             responder.accept(new Content(context.view().getReportedEpoch(), content.length, content));
@@ -62,8 +75,17 @@ public final class ReadHandler {
                                     .formatted(request.offset(), request.maxLength(), Limits.CHUNK_BYTES)));
             return;
         }
-        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), false, responder)
+        Mode mode = request.isVerifiedByReader() ? Mode.UNVERIFIED_RANGE : Mode.RANGE;
+        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), mode, responder)
                 .readCopy();
+    }
+
+    /** Verifies the copy, since the fault may be another node's or the reader's. Sync repairs one that is damaged. */
+    public void handleDamageReport(Digest digest, Consumer<Response> responder) {
+        if (reportedDigests.size() < MAX_REPORTED_COPIES && reportedDigests.add(digest)) {
+            context.store().verifyBlob(digest, _ -> reportedDigests.remove(digest));
+        }
+        responder.accept(Response.DONE);
     }
 
     private void recordRead(int byteCount, long latencyNanos) {
@@ -78,31 +100,27 @@ public final class ReadHandler {
         private final Digest digest;
         private final long offset;
         private final int maxLength;
-        private final boolean isWholeBlobOnly;
+        private final Mode mode;
         private final Consumer<Response> responder;
         private final long startNanos = context.loop().readNanos();
         private int attemptCount;
 
-        PendingRead(
-                long epoch,
-                Digest digest,
-                long offset,
-                int maxLength,
-                boolean isWholeBlobOnly,
-                Consumer<Response> responder) {
+        PendingRead(long epoch, Digest digest, long offset, int maxLength, Mode mode, Consumer<Response> responder) {
             this.epoch = epoch;
             this.digest = digest;
             this.offset = offset;
             this.maxLength = maxLength;
-            this.isWholeBlobOnly = isWholeBlobOnly;
+            this.mode = mode;
             this.responder = responder;
         }
 
         void readCopy() {
             attemptCount++;
-            long size = isWholeBlobOnly ? context.store().getBlobSize(digest) : 0;
+            long size = mode == Mode.INLINE ? context.store().getBlobSize(digest) : 0;
             if (size > maxLength && context.store().getCopyState(digest) == CopyState.DURABLE) {
-                responder.accept(new Content(context.view().getReportedEpoch(), size, new byte[0]));
+                responder.accept(new Content(context.view().getReportedEpoch(), size, Payload.EMPTY));
+            } else if (mode == Mode.UNVERIFIED_RANGE) {
+                context.store().readUnverified(digest, offset, maxLength, this);
             } else {
                 context.store().readBlob(digest, offset, maxLength, this);
             }
@@ -111,16 +129,18 @@ public final class ReadHandler {
         @Override
         public void accept(ReadResult result) {
             switch (result) {
-                case ReadResult.Found(long size, Payload payload) -> {
+                case ReadResult.Found(long size, var storedChecksum, Payload payload) -> {
                     recordRead(payload.getLength(), context.loop().readNanos() - startNanos);
-                    if (isWholeBlobOnly && size <= maxLength) {
+                    if (mode == Mode.INLINE && size <= maxLength) {
                         cache.recordRead(digest, payload.toArray());
                     }
-                    responder.accept(new Content(context.view().getReportedEpoch(), size, payload));
+                    responder.accept(new Content(context.view().getReportedEpoch(), size, storedChecksum, payload));
                 }
                 case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
                 case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "is corrupt or unreadable");
                 case ReadResult.Miss.OVERLOADED -> fail(ErrorCode.OVERLOADED, "was not read: the read queue is full");
+                case ReadResult.Miss.UNAVAILABLE ->
+                    fail(ErrorCode.UNAVAILABLE, "was not read: the store is closing, or has no free file descriptor");
             }
         }
 

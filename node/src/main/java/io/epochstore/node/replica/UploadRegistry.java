@@ -49,6 +49,10 @@ public final class UploadRegistry {
         return switch (result) {
             case NO_SPACE -> view.createFailure(ErrorCode.NO_SPACE, "the node's disk is full");
             case OVERLOADED -> view.createFailure(ErrorCode.OVERLOADED, "the node's write queue is full");
+            case UNAVAILABLE ->
+                view.createFailure(
+                        ErrorCode.UNAVAILABLE, "the node's store is starting or closing, or cannot open a file");
+            case ABORTED -> view.createFailure(ErrorCode.CONTENT_NEEDED, "the upload was aborted");
             case DIGEST_MISMATCH ->
                 view.createFailure(ErrorCode.DIGEST_MISMATCH, "the content does not match its digest");
             case DISK_ERROR -> view.createFailure(ErrorCode.UNAVAILABLE, "the node's disk failed a write");
@@ -150,7 +154,7 @@ public final class UploadRegistry {
     void abortUpload(long uploadId) {
         Entry entry = entries.remove(uploadId);
         if (entry != null) {
-            entry.upload.abort(WriteResult.OVERLOADED);
+            entry.upload.abort();
         }
     }
 

@@ -56,9 +56,11 @@ public final class WriteHandler {
                             "size=%d exceeds the limit of %d bytes for one message"
                                     .formatted(content.getLength(), Limits.CHUNK_BYTES)));
         } else if (content.getLength() <= Limits.MAX_INLINE_BYTES) {
-            putVerified(request, Digest.compute(content.toArray()), responder);
+            putVerified(request, Digest.compute(content.toArray()), content.retainUntil(responder));
         } else {
-            context.loop().offload(() -> Digest.compute(content), digest -> putVerified(request, digest, responder));
+            Consumer<Response> releasingResponder = content.retainUntil(responder);
+            context.loop()
+                    .offload(() -> Digest.compute(content), digest -> putVerified(request, digest, releasingResponder));
         }
     }
 

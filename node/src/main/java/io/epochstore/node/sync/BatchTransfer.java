@@ -42,7 +42,11 @@ final class BatchTransfer {
             }
             route.sendRequest(new FetchBlobs(digests), response -> {
                 if (response instanceof Blobs(List<Blob> blobs)) {
-                    route.context().loop().offload(() -> listIntact(blobs), intact -> storeBlobs(intact, countdown));
+                    blobs.forEach(blob -> blob.payload().retain());
+                    route.context().loop().offload(() -> listIntact(blobs), intact -> {
+                        storeBlobs(intact, countdown);
+                        blobs.forEach(blob -> blob.payload().release());
+                    });
                 } else {
                     countdown.decrement();
                 }
@@ -57,7 +61,7 @@ final class BatchTransfer {
 
     private static List<Blob> listIntact(List<Blob> blobs) {
         return blobs.stream()
-                .filter(blob -> Digest.compute(blob.content()).equals(blob.digest()))
+                .filter(blob -> Digest.compute(blob.payload()).equals(blob.digest()))
                 .toList();
     }
 
@@ -66,7 +70,7 @@ final class BatchTransfer {
             countdown.increment();
             route.context().store().appendBlob(blob.digest(), blob.payload(), blobResult -> {
                 if (blobResult == WriteResult.OK) {
-                    route.observer().recordStoredBytes(blob.content().length);
+                    route.observer().recordStoredBytes(blob.payload().getLength());
                 } else {
                     result = blobResult;
                 }

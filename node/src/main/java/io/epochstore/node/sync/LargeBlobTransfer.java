@@ -50,21 +50,23 @@ final class LargeBlobTransfer {
                 return;
             }
             route.sendRequest(new Read(0, entry.digest(), offset, length), response -> {
-                completion.run();
                 if (response instanceof Content content && content.payload().getLength() == length && !isFinished) {
-                    writeChunk(offset, content.payload());
+                    writeChunk(offset, content.payload(), completion);
                 } else {
+                    completion.run();
                     abort(WriteResult.OK);
                 }
             });
         });
     }
 
-    private void writeChunk(long offset, Payload content) {
+    /** The transfer ends only once the chunk is written, so the scheduler's limit also bounds the chunks in memory. */
+    private void writeChunk(long offset, Payload content, Runnable completion) {
         ChunkedUpload target =
                 upload != null ? upload : new ChunkedUpload(route.context().store(), entry.digest(), entry.size());
         upload = target;
         target.addChunk(offset, content, result -> {
+            completion.run();
             if (result != WriteResult.OK || !route.isStorable()) {
                 abort(result);
             } else if (target.isComplete() && !isFinished) {
@@ -83,7 +85,7 @@ final class LargeBlobTransfer {
         if (!isFinished) {
             isFinished = true;
             if (upload != null) {
-                upload.abort(WriteResult.OVERLOADED);
+                upload.abort();
             }
             callback.accept(result);
         }

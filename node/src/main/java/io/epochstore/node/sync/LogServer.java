@@ -113,11 +113,14 @@ final class LogServer {
             return;
         }
         ReadResult[] results = new ReadResult[request.digests().size()];
-        var countdown = new Countdown(() -> responder.accept(collectBlobs(request.digests(), results)));
+        var countdown = new Countdown(() -> answerFetch(request.digests(), results, responder));
         for (int index = 0; index < results.length; index++) {
             int resultIndex = index;
             countdown.increment();
             context.store().readBlob(request.digests().get(index), 0, Limits.CHUNK_BYTES, result -> {
+                if (result instanceof ReadResult.Found found) {
+                    found.payload().retain();
+                }
                 results[resultIndex] = result;
                 countdown.decrement();
             });
@@ -125,7 +128,7 @@ final class LogServer {
         countdown.decrement();
     }
 
-    private Response collectBlobs(List<Digest> digests, ReadResult[] results) {
+    private void answerFetch(List<Digest> digests, ReadResult[] results, Consumer<Response> responder) {
         List<Blob> blobs = new ArrayList<>(results.length);
         for (int index = 0; index < results.length; index++) {
             if (results[index] instanceof ReadResult.Found found) {
@@ -134,9 +137,12 @@ final class LogServer {
         }
         Blobs response = new Blobs(blobs);
         if (Arrays.asList(results).contains(ReadResult.Miss.OVERLOADED)) {
-            response.forEachPayload(Payload::release);
-            return context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full");
+            responder.accept(context.view().createFailure(ErrorCode.OVERLOADED, "the read queue is full"));
+        } else if (Arrays.asList(results).contains(ReadResult.Miss.UNAVAILABLE)) {
+            responder.accept(context.view().createFailure(ErrorCode.UNAVAILABLE, "the store cannot open a file"));
+        } else {
+            responder.accept(response);
         }
-        return response;
+        response.forEachPayload(Payload::release);
     }
 }

@@ -21,7 +21,9 @@ enum LibC {
     FALLOCATE("fallocate"),
     POSIX_FADVISE("posix_fadvise"),
     MADVISE("madvise"),
-    STATX("statx");
+    STATX("statx"),
+    GETPAGESIZE("getpagesize"),
+    SYSCALL("syscall");
 
     static final int EINVAL = 22;
     static final int EOPNOTSUPP = 95;

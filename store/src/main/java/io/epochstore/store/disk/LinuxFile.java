@@ -34,6 +34,9 @@ final class LinuxFile implements DiskFile {
     private static final int STATX_NLINK_OFFSET = 16;
     private static final int STATX_SIZE = 0x200;
     private static final int STATX_SIZE_OFFSET = 40;
+    private static final int SYS_CACHESTAT = 451;
+    private static final int CACHED_PAGE_COUNT_OFFSET = 2 * Long.BYTES;
+    private static final int PAGE_BYTES = LibC.GETPAGESIZE.call(0, 0, 0, 0, 0);
 
     /** Holds the largest record, so that a read which misses the cache is one request to the device. */
     private static final int MAX_BUFFER_BYTES = (1 << 20) + 4096;
@@ -58,7 +61,7 @@ final class LinuxFile implements DiskFile {
         /** Idle pool threads end, and only a collection would free their memory. So their successors take it over. */
         private static final List<Scratch> ALL = new ArrayList<>();
 
-        /** Holds an array of {@code struct iovec} or a {@code struct statx}. */
+        /** Holds an array of {@code struct iovec}, a {@code struct statx}, or the arguments of {@code cachestat}. */
         final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
@@ -191,8 +194,39 @@ final class LinuxFile implements DiskFile {
             ByteBuffer piece = buffer.asByteBuffer().limit(pieceBytes);
             checksum.update(offset == 0 ? piece.get(header) : piece);
         }
+        return createRange(position + header.length, length, (int) checksum.getValue());
+    }
+
+    /**
+     * {@code cachestat} also counts the pages that are still being read, for which {@code sendfile} would block. Non-blocking
+     * reads of both ends exclude those. A kernel before Linux 6.5 lacks the call, and so offers no such ranges.
+     */
+    @Override
+    public @Nullable FileRange findUnverifiedRange(long position, byte[] header, int length) {
+        Scratch scratch = SCRATCH.get();
+        int totalBytes = header.length + length;
+        MemorySegment buffer = scratch.getBuffer(header.length + 1);
+        if (!hasAllPages(scratch, position, totalBytes)
+                || !tryReadCachedPiece(scratch, buffer, position + totalBytes - 1, 1)
+                || !tryReadCachedPiece(scratch, buffer, position, header.length + 1)) {
+            return null;
+        }
+        MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, 0, header, 0, header.length);
+        return createRange(position + header.length, length, null);
+    }
+
+    private boolean hasAllPages(Scratch scratch, long position, int length) {
+        // A struct cachestat_range has the layout of a struct iovec.
+        scratch.setVector(0, position, length);
+        long address = scratch.structure.address();
+        long pageCount = (position + length - 1) / PAGE_BYTES - position / PAGE_BYTES + 1;
+        return LibC.SYSCALL.call(SYS_CACHESTAT, descriptor, address, address + CACHED_PAGE_COUNT_OFFSET, 0) == 0
+                && scratch.structure.get(ValueLayout.JAVA_LONG, CACHED_PAGE_COUNT_OFFSET) >= pageCount;
+    }
+
+    private @Nullable FileRange createRange(long position, int length, @Nullable Integer checksum) {
         try {
-            return openSharedChannel().createRange(position + header.length, length, (int) checksum.getValue());
+            return openSharedChannel().createRange(position, length, checksum);
         } catch (IOException e) {
             return null;
         }

@@ -1,14 +1,12 @@
 package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,35 +79,6 @@ public final class RecordFormat {
         return verifyChunk(copy, chunkIndex, header, content);
     }
 
-    /** As {@link #readChunk}, into a buffer. */
-    public @Nullable Payload readChunkToBuffer(DiskFile file, Copy copy, int chunkIndex) throws IOException {
-        byte[] headerBytes = new byte[HEADER_BYTES];
-        Payload content = new Payload(List.of(file.readToBuffer(
-                copy.offset() + getChunkPosition(chunkIndex), headerBytes, getChunkLength(copy.size(), chunkIndex))));
-        Header header = parseChunkHeader(copy, chunkIndex, headerBytes);
-        if (header == null || header.contentChecksum() != content.computeChecksum()) {
-            content.release();
-            return null;
-        }
-        return content;
-    }
-
-    /** Returns a blob in a segment as a range of the page cache, or null if it is not cached or does not verify. */
-    public @Nullable Payload findCachedRange(DiskFile file, Copy copy) {
-        byte[] headerBytes = new byte[HEADER_BYTES];
-        FileRange range = file.findCachedRange(copy.offset(), headerBytes, (int) copy.size());
-        if (range == null) {
-            return null;
-        }
-        Payload content = new Payload(range);
-        Header header = parseChunkHeader(copy, 0, headerBytes);
-        if (header == null || header.contentChecksum() != range.checksum()) {
-            content.release();
-            return null;
-        }
-        return content;
-    }
-
     /** Reads a blob in a segment without blocking. Returns null if it is damaged or not in the page cache. */
     public @Nullable Content readCachedBlob(DiskFile file, Copy copy) {
         byte[] header = new byte[HEADER_BYTES];
@@ -151,7 +120,7 @@ public final class RecordFormat {
     }
 
     /** Returns the header if it is the one of that chunk of {@code copy}. */
-    private @Nullable Header parseChunkHeader(Copy copy, int chunkIndex, byte[] headerBytes) {
+    public @Nullable Header parseChunkHeader(Copy copy, int chunkIndex, byte[] headerBytes) {
         Header header = parseHeader(headerBytes, 0, copy.segmentId(), copy.offset() + getChunkPosition(chunkIndex));
         boolean isExpected = header != null
                 && header.digest().equals(copy.digest())

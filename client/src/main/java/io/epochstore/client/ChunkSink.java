@@ -1,0 +1,41 @@
+package io.epochstore.client;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the content of a download in order and without a copy, on the client's loop. */
+public interface ChunkSink {
+    /** Called once, before any chunk, with the size of the whole blob. */
+    default void beginBlob(long size) {}
+
+    /**
+     * Called after {@link #beginBlob} if the blob exceeds {@link Limits#MAX_INLINE_BYTES}. The download holds no content until
+     * the sink calls {@code callback}, on the terms of {@link #writeChunk}.
+     */
+    default void awaitCapacity(Consumer<@Nullable Failed> callback) {
+        callback.accept(null);
+    }
+
+    /** Returns the budget that the download's chunks are charged to, or null for the client's own. Called once. */
+    default @Nullable ChunkBudget findBudget() {
+        return null;
+    }
+
+    /**
+     * Borrows the next bytes. The download reads only a few chunks ahead, and delivers none, until the sink calls {@code
+     * callback}: once, on the loop, now or later, with null to continue or with an error to end the download.
+     */
+    void writeChunk(Payload content, Consumer<@Nullable Failed> callback);
+
+    /** Whether the sink supports {@link #restart}, so that a download which fails its digest can try other replicas. */
+    default boolean canRestart() {
+        return false;
+    }
+
+    /** Discards the chunks so far, of which some were wrong. The next chunk is the first one again. */
+    default void restart() {
+        throw new UnsupportedOperationException("the sink cannot restart");
+    }
+}

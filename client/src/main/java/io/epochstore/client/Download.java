@@ -1,0 +1,172 @@
+package io.epochstore.client;
+
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.runtime.ChunkHasher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a range of one blob to a sink. A whole blob is hashed on its way, and the sink gets the last chunk only if the digest
+ * matches. If it does not, the nodes that served it are told to verify their copies. The download then starts again at another
+ * node, unless the sink has taken chunks that it cannot discard.
+ */
+final class Download {
+    private final OperationContext context;
+    private final BlobRange range;
+    private final ChunkSink sink;
+    private final ChunkBudget budget;
+    private final Consumer<GetResult> callback;
+
+    /** The node at which each attempt began. */
+    private final List<Peer> triedPeers = new ArrayList<>();
+
+    /** Bounds the downloads to memory and files. Another sink may block for ever, and must not make others wait. */
+    private final boolean needsPermit;
+
+    private TransferQueue.@Nullable Permit permit;
+    private long size;
+    private long writtenBytes;
+    private boolean hasDigestMismatch;
+
+    Download(OperationContext context, BlobRange range, ChunkSink sink, Consumer<GetResult> callback) {
+        this.context = context;
+        this.range = range;
+        this.sink = sink;
+        this.callback = callback;
+        ChunkBudget sinkBudget = sink.findBudget();
+        budget = sinkBudget != null ? sinkBudget : context.readAhead.createBudget();
+        needsPermit = sinkBudget == null && sink.canRestart();
+    }
+
+    void start() {
+        int reservedBytes = range.isUnbounded() && context.sizePredictor.expectsLargeBlob()
+                ? budget.reserveChunk(Limits.CHUNK_BYTES, false)
+                : 0;
+        ReadQuery query = reservedBytes == Limits.CHUNK_BYTES
+                ? new ReadQuery.FirstChunk(range.digest(), sink.canRestart())
+                : new ReadQuery.Inline(range.digest());
+        ReadOperation.startRead(context, query, null, (result, holder) -> {
+            if (reservedBytes > 0) {
+                budget.releaseChunk(reservedBytes);
+            }
+            handleFirstResult(result, holder);
+        });
+    }
+
+    /** Continues after a read of {@link ReadQuery.Inline} or {@link ReadQuery.FirstChunk}. */
+    void handleFirstResult(GetResult result, @Nullable Peer holder) {
+        if (!(result instanceof GetResult.Found(long blobSize, Payload content))) {
+            callback.accept(result);
+            return;
+        }
+        size = blobSize;
+        context.sizePredictor.recordSize(size);
+        sink.beginBlob(size);
+        long length = range.getLength(size);
+        if (size > Limits.MAX_INLINE_BYTES) {
+            ClusterSource source = createSource(Objects.requireNonNull(holder), chooseFirstCheck());
+            source.lendFirstChunk(content, () -> awaitCapacity(source));
+        } else if (length == 0) {
+            finish(null);
+        } else {
+            sink.writeChunk(content.slice((int) range.offset(), (int) length), this::finish);
+        }
+    }
+
+    private boolean isHashed() {
+        return range.getLength(size) == size;
+    }
+
+    private ClusterSource.Check chooseFirstCheck() {
+        if (!isHashed()) {
+            return ClusterSource.Check.EVERY_READ;
+        }
+        return sink.canRestart() ? ClusterSource.Check.NONE : ClusterSource.Check.EVERY_RECORD;
+    }
+
+    private ClusterSource createSource(Peer holder, ClusterSource.Check check) {
+        triedPeers.add(holder);
+        return new ClusterSource(context, range.digest(), size, holder, check);
+    }
+
+    private void awaitCapacity(ClusterSource source) {
+        sink.awaitCapacity(error -> {
+            if (error != null) {
+                finish(error);
+            } else if (needsPermit) {
+                permit = context.downloads.createPermit(range.getLength(size));
+                permit.acquire(() -> startAttempt(source));
+            } else {
+                startAttempt(source);
+            }
+        });
+    }
+
+    private void startAttempt(ClusterSource source) {
+        ChunkHasher hasher = isHashed() ? new ChunkHasher(context.loop) : null;
+        ChunkSink target = hasher == null ? sink : (content, written) -> writeHashedChunk(hasher, content, written);
+        new ChunkPipeline(context, source, hasher, target, budget, 1)
+                .start(range.offset(), range.offset() + range.getLength(size), error -> {
+                    if (!hasDigestMismatch || !tryOtherReplica(source)) {
+                        finish(error);
+                    }
+                });
+    }
+
+    private void writeHashedChunk(ChunkHasher hasher, Payload content, Consumer<@Nullable Failed> written) {
+        if (writtenBytes + content.getLength() == size
+                && !hasher.computeDigest().equals(range.digest())) {
+            hasDigestMismatch = true;
+            written.accept(new Failed(
+                    ErrorCode.DAMAGED_COPY, "the downloaded content does not match digest=" + range.digest()));
+        } else {
+            writtenBytes += content.getLength();
+            sink.writeChunk(content, written);
+        }
+    }
+
+    /** Returns whether another attempt has started. */
+    private boolean tryOtherReplica(ClusterSource failedSource) {
+        hasDigestMismatch = false;
+        failedSource.reportDamage();
+        Peer peer = findUntriedPeer();
+        if (peer == null || (writtenBytes > 0 && !sink.canRestart())) {
+            return false;
+        }
+        if (writtenBytes > 0) {
+            writtenBytes = 0;
+            sink.restart();
+        }
+        context.readFailoverCount++;
+        startAttempt(createSource(peer, ClusterSource.Check.EVERY_READ));
+        return true;
+    }
+
+    private @Nullable Peer findUntriedPeer() {
+        Route route = context.router.findRoute(range.digest());
+        List<Peer> peers = route == null
+                ? context.router.listSeeds()
+                : IntStream.range(0, route.getPeerCount())
+                        .mapToObj(route::getPeer)
+                        .toList();
+        return peers.stream()
+                .filter(peer -> !triedPeers.contains(peer))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void finish(@Nullable Failed error) {
+        if (permit != null) {
+            permit.release();
+        }
+        callback.accept(error == null ? new GetResult.Found(size, Payload.EMPTY) : error);
+    }
+}

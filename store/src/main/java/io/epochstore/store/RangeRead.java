@@ -1,0 +1,110 @@
+package io.epochstore.store;
+
+import io.epochstore.core.FileRange;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.RecordFormat;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of {@code length} bytes from {@code offset} of a copy, by the cheapest method that its size and alignment permit.
+ * The caller releases the payload of a result.
+ *
+ * @param shouldVerify whether the content must be compared with its checksum
+ */
+record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
+    int getChunkIndex() {
+        return (int) (offset / Limits.CHUNK_BYTES);
+    }
+
+    /**
+     * Returns a range of the page cache, or null if the bytes are few, not cached or not intact. It is safe on the loop unless
+     * {@link #shouldVerify}.
+     */
+    ReadResult.@Nullable Found findFileRange(RecordFormat format, DiskFile file) {
+        if (length <= Limits.MAX_INLINE_BYTES || !canReadInPlace()) {
+            return null;
+        }
+        byte[] header = createHeaderBuffer();
+        FileRange range = shouldVerify
+                ? file.findCachedRange(getFilePosition(), header, length)
+                : file.findUnverifiedRange(getFilePosition(), header, length);
+        return range == null ? null : checkContent(format, header, new Payload(range));
+    }
+
+    /** Blocks. Returns null if the copy is corrupt. */
+    ReadResult.@Nullable Found readContent(RecordFormat format, DiskFile file) throws IOException {
+        if (canReadInPlace() && (length > Limits.MAX_INLINE_BYTES || !shouldVerify)) {
+            byte[] header = createHeaderBuffer();
+            ByteBuf buffer = file.readToBuffer(getFilePosition(), header, length);
+            // A file without native reads wraps an array of its own, which needs no reference count.
+            return checkContent(
+                    format, header, buffer.isDirect() ? new Payload(List.of(buffer)) : new Payload(buffer.array()));
+        }
+        byte[] bytes = copyFromRecords(format, file);
+        return bytes == null ? null : new ReadResult.Found(copy.size(), null, new Payload(bytes));
+    }
+
+    static byte[] sliceBytes(byte[] bytes, int offset, int length) {
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    private boolean isWholeRecord() {
+        return offset % Limits.CHUNK_BYTES == 0 && length == RecordFormat.getChunkLength(copy.size(), getChunkIndex());
+    }
+
+    /** A checksum covers a whole record, and a header separates two records. */
+    private boolean canReadInPlace() {
+        return shouldVerify ? isWholeRecord() : offset % Limits.CHUNK_BYTES + length <= Limits.CHUNK_BYTES;
+    }
+
+    private byte[] createHeaderBuffer() {
+        return new byte[isWholeRecord() ? RecordFormat.HEADER_BYTES : 0];
+    }
+
+    private long getFilePosition() {
+        long recordPosition = copy.offset() + RecordFormat.getChunkPosition(getChunkIndex());
+        return isWholeRecord()
+                ? recordPosition
+                : recordPosition + RecordFormat.HEADER_BYTES + offset % Limits.CHUNK_BYTES;
+    }
+
+    /** Releases {@code content} and returns null if the record is corrupt. */
+    private ReadResult.@Nullable Found checkContent(RecordFormat format, byte[] headerBytes, Payload content) {
+        if (!isWholeRecord()) {
+            return new ReadResult.Found(copy.size(), null, content);
+        }
+        RecordFormat.Header header = format.parseChunkHeader(copy, getChunkIndex(), headerBytes);
+        if (header == null || (shouldVerify && header.contentChecksum() != content.computeChecksum())) {
+            content.release();
+            return null;
+        }
+        return new ReadResult.Found(copy.size(), shouldVerify ? null : header.contentChecksum(), content);
+    }
+
+    private byte @Nullable [] copyFromRecords(RecordFormat format, DiskFile file) throws IOException {
+        ByteBuffer range = null;
+        long next = offset;
+        do {
+            RecordFormat.Content chunk = format.readChunk(file, copy, (int) (next / Limits.CHUNK_BYTES));
+            if (chunk == null) {
+                return null;
+            }
+            int start = (int) (next % Limits.CHUNK_BYTES);
+            int count = (int) Math.min(chunk.bytes().length - start, offset + length - next);
+            if (count == length) {
+                return sliceBytes(chunk.bytes(), start, length);
+            }
+            range = (range == null ? ByteBuffer.allocate(length) : range).put(chunk.bytes(), start, count);
+            next += count;
+        } while (next < offset + length);
+        return range.array();
+    }
+}
