@@ -23,7 +23,7 @@ public final class LoadRecorder {
     private final List<SecondStatistics> seconds;
     private final SecondStatistics warmup = new SecondStatistics();
     private final List<FailedOperation> failures = new ArrayList<>();
-    private final long[] successCountsByEndSecond;
+    private final long[][] successCountsByEndSecond;
     private long wrongCount;
     private long failedCount;
     private long permittedCount;
@@ -34,7 +34,7 @@ public final class LoadRecorder {
         this.seconds = Stream.generate(SecondStatistics::new)
                 .limit((long) Math.ceil(durationSeconds))
                 .toList();
-        this.successCountsByEndSecond = new long[seconds.size()];
+        this.successCountsByEndSecond = new long[seconds.size()][OperationKind.values().length];
     }
 
     void recordOffer(long startNanos, long nowNanos) {
@@ -45,7 +45,7 @@ public final class LoadRecorder {
         getSecond(startNanos).recordSuccess(kind, endNanos - startNanos);
         long endSecond = endNanos / RunClock.NANOS_PER_SECOND;
         if (endNanos >= 0 && endSecond < successCountsByEndSecond.length) {
-            successCountsByEndSecond[(int) endSecond]++;
+            successCountsByEndSecond[(int) endSecond][kind.ordinal()]++;
         }
     }
 
@@ -83,8 +83,8 @@ public final class LoadRecorder {
     }
 
     /** Returns the number of correct answers that arrived in {@code second}, whenever their operations were due. */
-    public long getSuccessCountEndingIn(int second) {
-        return successCountsByEndSecond[second];
+    public long getSuccessCountEndingIn(int second, OperationKind kind) {
+        return successCountsByEndSecond[second][kind.ordinal()];
     }
 
     public long getWrongCount() {

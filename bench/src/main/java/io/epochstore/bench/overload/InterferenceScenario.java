@@ -125,6 +125,8 @@ final class InterferenceScenario {
     }
 
     private LoadSeries offerRequests(int seconds) {
-        return requests.offerLoad(SmallRequests.createPhase(seconds, SMALL_OPS_PER_SECOND));
+        LoadSeries series = requests.offerLoad(SmallRequests.createPhase(seconds, SMALL_OPS_PER_SECOND));
+        context.logProgress(series.formatText());
+        return series;
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.bench.overload;
 
 import io.epochstore.bench.check.OperationKind;
+import io.epochstore.bench.load.LoadRecorder;
 import io.epochstore.bench.load.SecondStatistics;
 import io.epochstore.bench.report.LatencySummary;
 import java.util.List;
@@ -12,14 +13,30 @@ import java.util.stream.IntStream;
  *
  * @param seconds the operations by their intended start
  * @param goodputs the correct answers by their arrival. By intended start, a backlog would count as throughput
+ * @param putGoodputs the part of {@code goodputs} that are PUTs
  */
-record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs) {
+record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs, List<Long> putGoodputs) {
+    static LoadSeries mergeRecorders(List<LoadRecorder> recorders) {
+        List<SecondStatistics> seconds = LoadRecorder.mergeSeries(recorders);
+        return new LoadSeries(
+                seconds,
+                sumGoodputs(recorders, seconds.size(), List.of(OperationKind.values())),
+                sumGoodputs(recorders, seconds.size(), List.of(OperationKind.PUT)));
+    }
+
     LoadSeries slice(int startSecond, int endSecond) {
-        return new LoadSeries(seconds.subList(startSecond, endSecond), goodputs.subList(startSecond, endSecond));
+        return new LoadSeries(
+                seconds.subList(startSecond, endSecond),
+                goodputs.subList(startSecond, endSecond),
+                putGoodputs.subList(startSecond, endSecond));
     }
 
     double computeMeanGoodput() {
         return goodputs.stream().mapToLong(Long::longValue).average().orElse(0);
+    }
+
+    double computeMeanPutGoodput() {
+        return putGoodputs.stream().mapToLong(Long::longValue).average().orElse(0);
     }
 
     double computeP99Ms(OperationKind kind) {
@@ -42,6 +59,15 @@ record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs) {
                         seconds.stream()
                                 .map(second -> second.getMaxStartDelayMicros() / 1000)
                                 .toList());
+    }
+
+    private static List<Long> sumGoodputs(List<LoadRecorder> recorders, int secondCount, List<OperationKind> kinds) {
+        return IntStream.range(0, secondCount)
+                .mapToObj(second -> recorders.stream()
+                        .flatMapToLong(recorder ->
+                                kinds.stream().mapToLong(kind -> recorder.getSuccessCountEndingIn(second, kind)))
+                        .sum())
+                .toList();
     }
 
     private List<String> listP99Ms(OperationKind kind) {

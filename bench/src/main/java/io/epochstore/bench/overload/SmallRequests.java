@@ -8,7 +8,6 @@ import io.epochstore.bench.load.ClosedLoop;
 import io.epochstore.bench.load.LoadContext;
 import io.epochstore.bench.load.LoadRecorder;
 import io.epochstore.bench.load.OpenLoop;
-import io.epochstore.bench.load.SecondStatistics;
 import io.epochstore.bench.load.Share;
 import io.epochstore.bench.micro.Measurement;
 import io.epochstore.bench.micro.ThroughputBenchmark;
@@ -23,14 +22,17 @@ import java.util.stream.IntStream;
 /** Requests for blobs of 4 KiB, with 1 PUT to 8 GETs, from clients that have their own threads. */
 final class SmallRequests {
     static final List<OperationKind> KINDS = List.of(OperationKind.GET, OperationKind.PUT);
+    static final double PUT_FRACTION = 1.0 / 9;
 
     private static final int BLOB_BYTES = 4 << 10;
     private static final int PRELOAD_BLOBS_PER_WINDOW_SECOND = 4000;
-    private static final double PUT_FRACTION = 1.0 / 9;
-    private static final Phase.ReadChoice ZIPF_READS = new Phase.ReadChoice(0, 0, 0, 0, 0, 0.99);
 
-    /** Low, so that the servers' compilers get CPU time. */
-    private static final int WARMUP_CONCURRENCY = 8;
+    /** Waiting reads of a hot blob share one request, so with skew an overloaded client would answer most reads itself. */
+    private static final Phase.ReadChoice UNIFORM_READS = new Phase.ReadChoice(0, 0, 0, 0, 0, 0);
+
+    private static final int WARMUP_CONCURRENCY = 32;
+    private static final int WARMUP_CYCLE_SECONDS = 3;
+    private static final int WARMUP_OPS_PER_SECOND = 500;
 
     private final ScenarioContext context;
     private final LoadContext load;
@@ -55,21 +57,22 @@ final class SmallRequests {
     }
 
     static Phase createPhase(double seconds, double opsPerSecond) {
-        return new Phase(seconds, opsPerSecond, PUT_FRACTION, 1 - PUT_FRACTION, 1, 0, ZIPF_READS);
+        return new Phase(seconds, opsPerSecond, PUT_FRACTION, 1 - PUT_FRACTION, 1, 0, UNIFORM_READS);
     }
 
+    /** Alternates a second of full load with a light load, in which the servers' low-priority compilers get CPU time. */
     void warmUp() {
-        if (context.options().warmupSeconds() > 0) {
-            measureRate(WARMUP_CONCURRENCY, context.options().warmupSeconds());
+        for (int second = 0; second < context.options().warmupSeconds(); second += WARMUP_CYCLE_SECONDS) {
+            runClosedLoop(WARMUP_CONCURRENCY, 1);
+            LoadSeries series = offerLoad(createPhase(WARMUP_CYCLE_SECONDS - 1, WARMUP_OPS_PER_SECOND));
+            context.recorder().addReferenceErrorCount(series.countFailedOperations());
         }
     }
 
     /** Returns the operations per second of a closed loop. */
     double measureRate(int concurrency, double seconds) {
-        Measurement measurement = new ThroughputBenchmark(load, context.monitor(), concurrency, Integer.MAX_VALUE)
-                .measureThroughput("concurrency " + concurrency + ":", createPhase(seconds, 0));
+        Measurement measurement = runClosedLoop(concurrency, seconds);
         context.logProgress(measurement.formatText());
-        context.recorder().addReferenceErrorCount(measurement.errors());
         return Objects.requireNonNull(measurement.figures().get("ops_per_s"));
     }
 
@@ -102,20 +105,22 @@ final class SmallRequests {
         context.recorder().addLostCount(blobs.countLostBlobs(context.recorder().getProblems()));
     }
 
+    private Measurement runClosedLoop(int concurrency, double seconds) {
+        Measurement measurement = new ThroughputBenchmark(load, context.monitor(), concurrency, Integer.MAX_VALUE)
+                .measureThroughput("concurrency " + concurrency + ":", createPhase(seconds, 0));
+        context.recorder().addReferenceErrorCount(measurement.errors());
+        if (measurement.errors() > 0) {
+            context.recorder().getProblems().addProblems("closed_loop", measurement.errors(), measurement::formatText);
+        }
+        return measurement;
+    }
+
     private LoadSeries collectSeries(List<LoadRecorder> recorders) {
         for (LoadRecorder recorder : recorders) {
             recorder.classifyFailures(_ -> false);
             context.recorder().addWrongCount(recorder.getWrongCount());
         }
-        List<SecondStatistics> seconds = LoadRecorder.mergeSeries(recorders);
-        List<Long> goodputs = IntStream.range(0, seconds.size())
-                .mapToObj(second -> recorders.stream()
-                        .mapToLong(recorder -> recorder.getSuccessCountEndingIn(second))
-                        .sum())
-                .toList();
-        LoadSeries series = new LoadSeries(seconds, goodputs);
-        context.logProgress(series.formatText());
-        return series;
+        return LoadSeries.mergeRecorders(recorders);
     }
 
     private Workload createWorkload(List<Phase> phases) {

@@ -44,6 +44,7 @@ final class SurgeScenario {
         clock.sleepUntil(RunClock.toNanos(fallSecond));
         recorder.addCpuFigures("surge", stopwatch.takeReading());
         LoadSeries series = load.get();
+        context.logProgress(series.formatText());
 
         // Servers that were still compiling had a lower peak at first, which would overstate the percentage.
         double peakRate = Math.max(initialPeakRate, measurePeakRate());
@@ -54,6 +55,10 @@ final class SurgeScenario {
         recorder.addFigure("peak_ops_per_s", peakRate);
         recorder.addFigure("offered_ops_per_s", SURGE_LOAD_FACTOR * initialPeakRate);
         recorder.addFigure("goodput_ops_per_s", goodput);
+        // A GET costs less than a PUT, so the goodput exceeds the peak if PUTs are shed first.
+        double putGoodput = series.slice(2 * windowSeconds, fallSecond).computeMeanPutGoodput();
+        recorder.addFigure(
+                "put_goodput_percent_of_peak", 100 * putGoodput / SmallRequests.PUT_FRACTION / Math.max(1, peakRate));
         recorder.addTarget(Target.requireAtLeast(
                 "goodput_percent_of_peak", 100 * goodput / Math.max(1, peakRate), MIN_GOODPUT_PERCENT));
         checkRecovery(
