@@ -38,3 +38,6 @@ promises. The rules that judge a record were mostly sound: given the new scenari
   directory, which it now reads too.
 - The first random runs on 0.1.0 passed all of their 8 faults. In `block_rpc_port`, the copy counts were probably low for other reasons, such as
   the operators' maintenance, so that fault now requires a health check that names the node. In `damage_all_copies`, the scrub was on.
+- `minority_serves_through_wiped_gateway` first had 4 nodes, and cut off 2 with a member. Once a bare majority needed the marks of 3 of 4 nodes,
+  the other side decided nothing for the whole partition: no node became `DOWN`, and 52 of its 114 unstamped writes failed in 90 s. No answer was
+  wrong. The scenario now has 5 nodes, and no scenario covers that split.
