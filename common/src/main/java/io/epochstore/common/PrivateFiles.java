@@ -32,6 +32,14 @@ public final class PrivateFiles {
         replaceFile(file, text.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** Makes {@code target} a copy of the text file {@code source}. An unchanged one keeps its modification time. */
+    public static void copyIfChanged(Path source, Path target) {
+        String text = readText(source);
+        if (!Files.exists(target) || !readText(target).equals(text)) {
+            replaceFile(target, text);
+        }
+    }
+
     /** Reads a UTF-8 file, without its byte-order mark. */
     public static String readText(Path file) {
         try {

@@ -10,8 +10,11 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** The client side of HTTPS to a cluster that has its own CA. */
@@ -22,6 +25,15 @@ public final class TrustedCertificates {
 
     /** Returns a context that trusts only the certificates in the PEM file {@code caFile}. */
     public static SSLContext createSslContext(Path caFile) {
+        return createContext(caFile, UnaryOperator.identity());
+    }
+
+    /** As {@link #createSslContext}, for the admin API: a storage machine's certificate is refused, whatever its hosts. */
+    public static SSLContext createAdminSslContext(Path caFile) {
+        return createContext(caFile, MemberTrustManager::new);
+    }
+
+    private static SSLContext createContext(Path caFile, UnaryOperator<X509TrustManager> decorator) {
         try (InputStream stream = Files.newInputStream(caFile)) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
@@ -32,7 +44,8 @@ public final class TrustedCertificates {
             TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(trustStore);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, factory.getTrustManagers(), null);
+            TrustManager trustManager = decorator.apply((X509TrustManager) factory.getTrustManagers()[0]);
+            context.init(null, new TrustManager[] {trustManager}, null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
             throw new ToolException("cannot read the CA certificate " + caFile, e);

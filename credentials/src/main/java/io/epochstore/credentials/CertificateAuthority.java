@@ -2,25 +2,30 @@ package io.epochstore.credentials;
 
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.ToolException;
+import io.epochstore.core.process.MachineIdentity;
+import io.epochstore.net.security.CredentialFile;
+import io.epochstore.net.security.Credentials;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -29,68 +34,100 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
 
-/** A cluster's own CA, with P-256 keys in PEM files. */
+/**
+ * A cluster's own CA, with P-256 keys in PEM files. {@code ca.pem} lists the trusted CAs, oldest first, and {@code
+ * ca-key.pem} is the key of the one that signs. The key of a successor that does not sign yet is {@code ca-next-key.pem}.
+ */
 final class CertificateAuthority {
-    private static final Duration VALIDITY = Duration.ofDays(3650);
+    static final Duration VALIDITY = Duration.ofDays(3650);
 
     /** Certificates start in the past, so that a machine whose clock is behind accepts them. */
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
-    private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?");
+    private static final String KEY_ALGORITHM = "EC";
 
-    private CertificateAuthority() {}
+    private final Path certificateFile;
+    private final Path keyFile;
+    private final Path nextKeyFile;
 
-    /** Throws {@link IllegalArgumentException} unless each host is an IP address or a DNS name, possibly {@code *.DOMAIN}. */
-    static GeneralNames parseHosts(List<String> hosts) {
-        return new GeneralNames(hosts.stream()
-                .map(host -> {
-                    if (IPAddress.isValid(host)) {
-                        return new GeneralName(GeneralName.iPAddress, host);
-                    }
-                    if (!HOST_NAME.matcher(host).matches()) {
-                        throw new IllegalArgumentException(
-                                "invalid host '%s', expected a DNS name or an IP address".formatted(host));
-                    }
-                    return new GeneralName(GeneralName.dNSName, host);
-                })
-                .toArray(GeneralName[]::new));
+    CertificateAuthority(Path directory) {
+        certificateFile = directory.resolve(Credentials.CA_FILE);
+        keyFile = directory.resolve("ca-key.pem");
+        nextKeyFile = directory.resolve("ca-next-key.pem");
     }
 
-    static void createAuthority(Path certificateFile, Path keyFile) {
+    boolean exists() {
+        return Files.exists(certificateFile) || Files.exists(keyFile);
+    }
+
+    void createFirstAuthority() {
+        addAuthority("", keyFile);
+    }
+
+    /** Adds a CA that is trusted, but signs only after {@link #activateSuccessor}. */
+    void addSuccessor() {
+        addAuthority(PrivateFiles.readText(certificateFile).strip() + "\n", nextKeyFile);
+    }
+
+    boolean hasInactiveSuccessor() {
+        return !getSigningCertificate().equals(listCertificates().getLast());
+    }
+
+    void activateSuccessor() {
         try {
-            KeyPair keyPair = generateKeyPair();
-            X500Name name = new X500Name("CN=Epochstore CA " + UUID.randomUUID());
-            X509v3CertificateBuilder builder = createBuilder(name, name, keyPair.getPublic())
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            writePem(keyFile, new JcaPKCS8Generator(keyPair.getPrivate(), null));
-            writePem(certificateFile, signCertificate(builder, keyPair.getPrivate()));
-        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
-            throw new ToolException("cannot create the CA " + certificateFile, e);
+            Files.move(nextKeyFile, keyFile, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ToolException("cannot replace " + keyFile, e);
         }
     }
 
-    /** Writes a new key, and a certificate for it that serves {@code hosts} and authenticates a peer. */
-    static void issueCertificate(Path caFile, Path caKeyFile, GeneralNames hosts, Path certificateFile, Path keyFile) {
+    /** Keeps only the CA that signs. */
+    void removePredecessors() {
+        PrivateFiles.replaceFile(certificateFile, formatPem(getSigningCertificate()));
+    }
+
+    List<X509Certificate> listCertificates() {
+        return readFile(certificateFile).parseCertificates();
+    }
+
+    X509Certificate getSigningCertificate() {
+        PrivateKey key = readFile(keyFile).parsePrivateKey(KEY_ALGORITHM);
+        return listCertificates().stream()
+                .filter(certificate -> CredentialFile.isKeyOf(certificate, key))
+                .findFirst()
+                .orElseThrow(
+                        () -> new ToolException("%s is the key of no CA in %s".formatted(keyFile, certificateFile)));
+    }
+
+    /** Writes a new key and its certificate, which expires no later than the CA, into {@code outputDirectory}. */
+    void issueCertificate(MachineIdentity identity, List<String> hosts, Duration validity, Path outputDirectory) {
+        if (!validity.isPositive()) {
+            throw new IllegalArgumentException("the validity must be positive");
+        }
+        GeneralName[] alternativeNames = Stream.concat(
+                        hosts.stream().map(HostNames::parseHost),
+                        identity.formatUris().stream()
+                                .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
+                .toArray(GeneralName[]::new);
+        X509Certificate authority = getSigningCertificate();
+        Instant expiryTime = Collections.min(
+                List.of(Instant.now().plus(validity), authority.getNotAfter().toInstant()));
         try {
-            X509CertificateHolder authority = readPem(caFile, X509CertificateHolder.class);
-            PrivateKey authorityKey = new JcaPEMKeyConverter().getPrivateKey(readPem(caKeyFile, PrivateKeyInfo.class));
             KeyPair keyPair = generateKeyPair();
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-            X509v3CertificateBuilder builder = createBuilder(
-                            authority.getSubject(), new X500Name("CN=Epochstore server"), keyPair.getPublic())
+            X500Name issuer =
+                    X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
+            X500Name subject =
+                    new X500Name(identity.isMember() ? "CN=Epochstore ledger member" : "CN=Epochstore storage machine");
+            X509v3CertificateBuilder builder = createBuilder(issuer, subject, keyPair.getPublic(), expiryTime)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -98,29 +135,51 @@ final class CertificateAuthority {
                             Extension.authorityKeyIdentifier,
                             false,
                             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority))
-                    .addExtension(Extension.subjectAlternativeName, false, hosts);
-            writePem(keyFile, new JcaPKCS8Generator(keyPair.getPrivate(), null));
-            writePem(certificateFile, signCertificate(builder, authorityKey));
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames));
+            String certificate = signCertificate(builder, readFile(keyFile).parsePrivateKey(KEY_ALGORITHM));
+            writeKey(outputDirectory.resolve(Credentials.PRIVATE_KEY_FILE), keyPair);
+            PrivateFiles.replaceFile(outputDirectory.resolve(Credentials.CERTIFICATE_FILE), certificate);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
-            throw new ToolException("cannot issue the certificate " + certificateFile, e);
+            throw new ToolException("cannot issue a certificate in " + outputDirectory, e);
+        }
+    }
+
+    static CredentialFile readFile(Path file) {
+        return new CredentialFile(file, PrivateFiles.readText(file));
+    }
+
+    /** The key is written first, so that no CA is ever trusted whose key is lost. */
+    private void addAuthority(String precedingCertificates, Path newKeyFile) {
+        try {
+            KeyPair keyPair = generateKeyPair();
+            X500Name name = new X500Name(MachineIdentity.AUTHORITY_NAME_PREFIX + UUID.randomUUID());
+            X509v3CertificateBuilder builder = createBuilder(
+                            name, name, keyPair.getPublic(), Instant.now().plus(VALIDITY))
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            writeKey(newKeyFile, keyPair);
+            PrivateFiles.replaceFile(
+                    certificateFile, precedingCertificates + signCertificate(builder, keyPair.getPrivate()));
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new ToolException("cannot create a CA in " + certificateFile, e);
         }
     }
 
     private static KeyPair generateKeyPair() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(KEY_ALGORITHM);
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, PublicKey publicKey)
+    private static X509v3CertificateBuilder createBuilder(
+            X500Name issuer, X500Name subject, PublicKey publicKey, Instant expiryTime)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
         BigInteger serialNumber = new BigInteger(127, new SecureRandom());
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         serialNumber,
-                        Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(Instant.now().minus(CLOCK_SKEW)),
+                        Date.from(expiryTime),
                         subject,
                         publicKey)
                 .addExtension(
@@ -129,26 +188,23 @@ final class CertificateAuthority {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
     }
 
-    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+    private static String signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
             throws OperatorCreationException {
-        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+        return formatPem(builder.build(new JcaContentSignerBuilder(CredentialFile.SIGNATURE_ALGORITHM).build(key)));
     }
 
-    private static <T> T readPem(Path file, Class<T> expectedType) throws IOException {
-        try (var parser = new PEMParser(Files.newBufferedReader(file))) {
-            Object object = parser.readObject();
-            if (!expectedType.isInstance(object)) {
-                throw new IOException("%s does not hold a %s in PEM".formatted(file, expectedType.getSimpleName()));
-            }
-            return expectedType.cast(object);
-        }
+    private static void writeKey(Path file, KeyPair keyPair) throws IOException {
+        PrivateFiles.replaceFile(file, formatPem(new JcaPKCS8Generator(keyPair.getPrivate(), null)));
     }
 
-    private static void writePem(Path file, Object object) throws IOException {
+    private static String formatPem(Object object) {
         StringWriter text = new StringWriter();
         try (var writer = new JcaPEMWriter(text)) {
             writer.writeObject(object);
+        } catch (IOException e) {
+            throw new ToolException(
+                    "cannot encode a %s as PEM".formatted(object.getClass().getSimpleName()), e);
         }
-        PrivateFiles.replaceFile(file, text.toString());
+        return text.toString();
     }
 }

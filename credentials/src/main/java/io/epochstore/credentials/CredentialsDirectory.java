@@ -2,36 +2,51 @@ package io.epochstore.credentials;
 
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.ToolException;
+import io.epochstore.core.process.MachineIdentity;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
-import org.bouncycastle.asn1.x509.GeneralNames;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * All of a cluster's secrets, as the operator keeps them. Every file has mode 0600.
  *
  * <pre>
- * ca.pem, ca-key.pem   the CA; clients need the first, and only {@link #issueServerDirectory} the second
+ * ca.pem, ca-key.pem   the CA; clients need the first, and only this class the second
  * ROLE.token           the newest token of each role, for clients
- * server/              what a storage node or ledger member loads, as {@link Credentials} defines it
+ * hosts                the hosts that the certificates of all storage machines share
+ * server/              the originals of the files that are equal on all machines
+ * machines/NAME/       what one machine loads, as {@link Credentials} defines it; every change updates them all
  * </pre>
  */
 public final class CredentialsDirectory {
     /** The roles that a token can have. */
     public static final List<Role> TOKEN_ROLES = List.of(Role.READ, Role.WRITE, Role.ADMIN_READ, Role.ADMIN);
 
-    private static final String CA_KEY_FILE = "ca-key.pem";
+    public static final Duration DEFAULT_VALIDITY = CertificateAuthority.VALIDITY;
+
     private static final int SECRET_BYTE_COUNT = 32;
+    private static final Pattern MACHINE_NAME = Pattern.compile("[^./*\\p{Cntrl}][^/*\\p{Cntrl}]*");
+    private static final Pattern NAME_PATTERN = Pattern.compile("[^*]+\\*?");
 
     private final Path path;
+    final CertificateAuthority authority;
+    final SharedFiles sharedFiles;
 
     public CredentialsDirectory(Path path) {
         this.path = path;
+        authority = new CertificateAuthority(path);
+        sharedFiles = new SharedFiles(path.resolve("server"));
     }
 
     public Path getPath() {
@@ -42,13 +57,17 @@ public final class CredentialsDirectory {
         return path.resolve(Credentials.CA_FILE);
     }
 
-    public Path getServerDirectory() {
-        return path.resolve("server");
+    public Path getMachinesDirectory() {
+        return path.resolve("machines");
     }
 
-    /** Returns the list of all valid tokens, which the servers reload while they run. */
-    public Path getServerTokenFile() {
-        return getServerDirectory().resolve(Credentials.TOKEN_FILE);
+    public Path getMachineDirectory(String name) {
+        if (!MACHINE_NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException(
+                    "invalid machine '%s', expected the host of one storage machine or the name of a ledger member"
+                            .formatted(name));
+        }
+        return getMachinesDirectory().resolve(name);
     }
 
     public Path getTokenFile(Role role) {
@@ -61,78 +80,152 @@ public final class CredentialsDirectory {
 
     /** Creates one token for each role. Never overwrites existing credentials. */
     public void createTokens() {
-        checkAbsent(getServerTokenFile());
-        StringBuilder lines = new StringBuilder();
+        checkAbsent(Files.exists(sharedFiles.tokenFile));
         for (Role role : TOKEN_ROLES) {
-            String token = generateSecret();
-            PrivateFiles.replaceFile(getTokenFile(role), token + "\n");
-            lines.append(formatTokenLine(role, token));
-        }
-        PrivateFiles.replaceFile(getServerTokenFile(), lines.toString());
-    }
-
-    /** Creates the CA, the gossip key, and a certificate for {@code hosts}. Never overwrites existing credentials. */
-    public void createCertificates(List<String> hosts) {
-        GeneralNames hostNames = CertificateAuthority.parseHosts(hosts);
-        checkAbsent(getCaFile());
-        checkAbsent(path.resolve(CA_KEY_FILE));
-        CertificateAuthority.createAuthority(getCaFile(), path.resolve(CA_KEY_FILE));
-        PrivateFiles.replaceFile(getServerDirectory().resolve(Credentials.DATAGRAM_KEY_FILE), generateSecret() + "\n");
-        writeCertificate(hostNames, getServerDirectory());
-    }
-
-    /** Writes another server directory, with its own key and a certificate for {@code hosts}. */
-    public void issueServerDirectory(List<String> hosts, Path outputDirectory) {
-        checkAbsent(outputDirectory.resolve(Credentials.PRIVATE_KEY_FILE));
-        writeCertificate(CertificateAuthority.parseHosts(hosts), outputDirectory);
-        for (String name : List.of(Credentials.DATAGRAM_KEY_FILE, Credentials.TOKEN_FILE)) {
-            PrivateFiles.replaceFile(
-                    outputDirectory.resolve(name),
-                    PrivateFiles.readText(getServerDirectory().resolve(name)));
+            addToken(role);
         }
     }
 
-    /** Makes a new token the newest of {@code role}. The older ones stay valid until {@link #revokeOldTokens}. */
-    public void rotateToken(Role role) {
+    /**
+     * Creates the CA and the gossip key. Never overwrites existing credentials.
+     *
+     * @param sharedHosts the hosts under which HTTPS clients reach any storage machine
+     */
+    public void createAuthority(List<String> sharedHosts) {
+        checkAbsent(authority.exists());
+        addSharedHosts(sharedHosts);
+        authority.createFirstAuthority();
+        sharedFiles.writeGossipKeys(Stream.of(generateSecret()));
+        sharedFiles.addRevocations(List.of());
+    }
+
+    /** Converts a directory of release 0.1.0. The CA, the tokens and the gossip key stay valid. Idempotent. */
+    public void convertFromVersion1(List<String> sharedHosts) {
+        if (!Files.exists(sharedFiles.tokenFile)) {
+            throw new ToolException(
+                    "%s is missing; expected the directory that `credentials create` wrote, not a machine's copy"
+                            .formatted(sharedFiles.tokenFile));
+        }
+        addSharedHosts(sharedHosts);
+        sharedFiles.addRevocations(List.of());
+        sharedFiles.hashPlainTokens();
+        sharedFiles.checkTokens();
+        Stream.of(Credentials.PRIVATE_KEY_FILE, Credentials.CERTIFICATE_FILE, Credentials.CA_FILE)
+                .map(sharedFiles.tokenFile::resolveSibling)
+                .forEach(PrivateFiles::deleteTree);
+    }
+
+    /** Returns the trusted CAs, oldest first. */
+    public List<X509Certificate> listAuthorities() {
+        return authority.listCertificates();
+    }
+
+    /** Returns the machines that are not revoked, by name. */
+    public List<Machine> listMachines() {
+        sharedFiles.checkTokens();
+        if (Files.notExists(getMachinesDirectory())) {
+            return List.of();
+        }
+        try (Stream<Path> directories = Files.list(getMachinesDirectory())) {
+            return directories
+                    .sorted()
+                    .flatMap(directory -> readMachine(directory).stream())
+                    .toList();
+        } catch (IOException e) {
+            throw new ToolException("cannot list " + getMachinesDirectory(), e);
+        }
+    }
+
+    public Optional<Machine> findMachine(String name) {
+        return readMachine(getMachineDirectory(name));
+    }
+
+    /**
+     * Writes the directory of a machine, and returns it. A machine that has one gets a new key and certificate.
+     *
+     * @param namePatterns the processes that it may run; see {@link MachineIdentity}
+     * @throws IllegalArgumentException if it could then act as a process of another machine
+     */
+    public Path issueCertificate(
+            String name, boolean isMember, List<String> namePatterns, List<String> hosts, Duration validity) {
+        if (namePatterns.isEmpty() || !namePatterns.stream().allMatch(NAME_PATTERN.asMatchPredicate())) {
+            throw new IllegalArgumentException(
+                    "invalid process names %s, expected NAME or PREFIX* for each".formatted(namePatterns));
+        }
+        Path directory = getMachineDirectory(name);
+        Optional<MachineIdentity> oldIdentity = findMachine(name).map(Machine::identity);
+        if (oldIdentity.isPresent() && oldIdentity.get().isMember() != isMember) {
+            throw new IllegalArgumentException("%s is for %s already"
+                    .formatted(directory, oldIdentity.get().describeProcesses()));
+        }
+        var identity = new MachineIdentity(
+                oldIdentity.map(MachineIdentity::machineId).orElseGet(UUID::randomUUID), isMember, namePatterns);
+        List<String> sharedHosts = SharedFiles.readLines(getSharedHostsFile()).toList();
+        List<Machine> others = listMachines().stream()
+                .filter(other -> !other.name().equals(name))
+                .toList();
+        new ImpersonationCheck(others, sharedHosts).checkMachine(identity, hosts);
+        List<String> allHosts = isMember
+                ? hosts
+                : Stream.concat(hosts.stream(), sharedHosts.stream()).distinct().toList();
+        // The certificate is written last, since it marks the directory as complete.
+        hosts.forEach(HostNames::parseHost);
+        copySharedFiles(directory);
+        authority.issueCertificate(identity, allHosts, validity, directory);
+        return directory;
+    }
+
+    /** Makes a new token the newest of {@code role}. */
+    void addToken(Role role) {
         String token = generateSecret();
-        String lines = PrivateFiles.readText(getServerTokenFile()).stripTrailing() + "\n";
-        PrivateFiles.replaceFile(getServerTokenFile(), lines + formatTokenLine(role, token));
+        sharedFiles.addToken(role, token);
         PrivateFiles.replaceFile(getTokenFile(role), token + "\n");
     }
 
-    /** Removes every token of {@code role} but the newest. */
-    public void revokeOldTokens(Role role) {
-        String otherLines = PrivateFiles.readText(getServerTokenFile())
-                .lines()
-                .filter(line -> !line.strip().split("\\s", 2)[0].equalsIgnoreCase(role.getKey()))
-                .map(line -> line + "\n")
-                .collect(Collectors.joining());
-        PrivateFiles.replaceFile(getServerTokenFile(), otherLines + formatTokenLine(role, readToken(role)));
+    void updateMachineDirectories() {
+        listMachines().forEach(machine -> copySharedFiles(getMachineDirectory(machine.name())));
     }
 
-    private void writeCertificate(GeneralNames hosts, Path serverDirectory) {
-        CertificateAuthority.issueCertificate(
-                getCaFile(),
-                path.resolve(CA_KEY_FILE),
-                hosts,
-                serverDirectory.resolve(Credentials.CERTIFICATE_FILE),
-                serverDirectory.resolve(Credentials.PRIVATE_KEY_FILE));
-        PrivateFiles.replaceFile(serverDirectory.resolve(Credentials.CA_FILE), PrivateFiles.readText(getCaFile()));
-    }
-
-    private static void checkAbsent(Path file) {
-        if (Files.exists(file)) {
-            throw new ToolException("%s exists, and credentials are never overwritten".formatted(file));
-        }
-    }
-
-    private static String formatTokenLine(Role role, String token) {
-        return role.getKey() + " " + token + "\n";
-    }
-
-    private static String generateSecret() {
+    static String generateSecret() {
         byte[] bytes = new byte[SECRET_BYTE_COUNT];
         new SecureRandom().nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);
+    }
+
+    private void copySharedFiles(Path machineDirectory) {
+        Stream.concat(Stream.of(getCaFile()), sharedFiles.listFiles().stream())
+                .forEach(file -> PrivateFiles.copyIfChanged(file, machineDirectory.resolve(file.getFileName())));
+    }
+
+    private Path getSharedHostsFile() {
+        return path.resolve("hosts");
+    }
+
+    private void addSharedHosts(List<String> hosts) {
+        hosts.forEach(HostNames::parseHost);
+        Path file = getSharedHostsFile();
+        SharedFiles.writeLines(
+                file, Stream.concat(SharedFiles.readLines(file), hosts.stream()).distinct());
+    }
+
+    private void checkAbsent(boolean hasCredentials) {
+        if (hasCredentials) {
+            throw new ToolException("%s has credentials, which are never overwritten".formatted(path));
+        }
+    }
+
+    private static Optional<Machine> readMachine(Path directory) {
+        Path file = directory.resolve(Credentials.CERTIFICATE_FILE);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        X509Certificate certificate =
+                CertificateAuthority.readFile(file).parseCertificates().getFirst();
+        MachineIdentity identity = MachineIdentity.findIdentity(certificate);
+        if (identity == null) {
+            throw new ToolException("%s names no storage node or ledger member".formatted(file));
+        }
+        return Optional.of(new Machine(
+                directory.getFileName().toString(), identity, HostNames.listHosts(certificate), certificate));
     }
 }

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server that spreads its connections over existing event loops. It starts no thread of its own. */
@@ -28,7 +29,7 @@ public final class HttpServer implements AutoCloseable {
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    private final @Nullable SslContext sslContext;
+    private final @Nullable Supplier<SslContext> sslContext;
     private final HttpLimits limits;
     private final List<Worker> workers;
     private final List<MemoryBudget> bodyBudgets;
@@ -43,11 +44,14 @@ public final class HttpServer implements AutoCloseable {
     /**
      * Listens on {@code address}. Must not be called on a worker's loop.
      *
-     * @param sslContext null for plain HTTP
+     * @param sslContext asked for each connection; null for plain HTTP
      * @throws java.io.UncheckedIOException if the address cannot be bound
      */
     public HttpServer(
-            InetSocketAddress address, @Nullable SslContext sslContext, HttpLimits limits, List<Worker> workers) {
+            InetSocketAddress address,
+            @Nullable Supplier<SslContext> sslContext,
+            HttpLimits limits,
+            List<Worker> workers) {
         this.sslContext = sslContext;
         this.limits = limits;
         this.workers = List.copyOf(workers);
@@ -96,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.MAX_READ_BYTES));
         if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(sslContext.get().newHandler(channel.alloc()));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)

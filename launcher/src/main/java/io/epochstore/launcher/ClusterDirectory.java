@@ -121,7 +121,7 @@ final class ClusterDirectory {
                         .map(ProcessEntry.Ledger::formatMemberAddress)
                         .collect(Collectors.joining(", ")));
         if (manifest.caFile() != null) {
-            values.put("credentials", getCredentials().getServerDirectory());
+            values.put("credentials", prepareMachineDirectory(entry));
         } else if (entry instanceof ProcessEntry.Ledger) {
             values.put("admin-token-file", getCredentials().getTokenFile(Role.ADMIN));
         }
@@ -136,12 +136,26 @@ final class ClusterDirectory {
         return values;
     }
 
+    /** Each ledger member and node stands for a machine, and gets its certificate at its first start. */
+    private Path prepareMachineDirectory(ProcessEntry entry) {
+        CredentialsDirectory credentials = getCredentials();
+        if (credentials.findMachine(entry.name()).isEmpty()) {
+            credentials.issueCertificate(
+                    entry.name(),
+                    entry instanceof ProcessEntry.Ledger,
+                    List.of(entry.name()),
+                    List.of(HOST, "localhost"),
+                    CredentialsDirectory.DEFAULT_VALIDITY);
+        }
+        return credentials.getMachineDirectory(entry.name());
+    }
+
     private ClusterManifest createManifest(ClusterOptions options, PortAllocator ports) {
         ProcessOptions processOptions = options.toProcessOptions();
         CredentialsDirectory credentials = getCredentials();
         credentials.createTokens();
         if (options.isTlsEnabled) {
-            credentials.createCertificates(List.of(HOST, "localhost"));
+            credentials.createAuthority(List.of());
         }
         var manifest = new ClusterManifest(
                 ClusterManifest.FORMAT_VERSION,

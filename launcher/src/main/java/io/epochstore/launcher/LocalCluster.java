@@ -45,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
         this.adminClient = new AdminClient(
                 () -> getManifest().listAdminUrls(),
                 () -> getManifest().adminToken(),
-                findSslContext(),
+                findAdminSslContext(),
                 AdminClient.DEFAULT_RETRY_TIMEOUT);
     }
 
@@ -103,7 +103,8 @@ public final class LocalCluster implements AutoCloseable {
         if (!(manifest.getProcess(name) instanceof ProcessEntry.Ledger member)) {
             throw new ToolException(name + " is not a ledger member");
         }
-        return new AdminClient(() -> List.of(member.adminUrl()), manifest::adminToken, findSslContext(), Duration.ZERO);
+        return new AdminClient(
+                () -> List.of(member.adminUrl()), manifest::adminToken, findAdminSslContext(), Duration.ZERO);
     }
 
     /** Returns a context that trusts the cluster's CA, or null if the cluster does not use TLS. */
@@ -120,12 +121,17 @@ public final class LocalCluster implements AutoCloseable {
 
     /** If {@code credentials} belong to a local cluster, copies their newest admin token to its manifest. */
     public static void refreshAdminToken(CredentialsDirectory credentials) {
-        Path directory = credentials.getPath().toAbsolutePath().normalize().getParent();
-        if (directory != null && Files.exists(directory.resolve(ClusterManifest.FILE_NAME))) {
-            ClusterDirectory files = new ClusterDirectory(directory);
-            files.updateManifest(
-                    manifest -> manifest.withAdminToken(files.getCredentials().readToken(Role.ADMIN)));
-        }
+        findClusterDirectory(credentials)
+                .map(ClusterDirectory::new)
+                .ifPresent(files -> files.updateManifest(manifest ->
+                        manifest.withAdminToken(files.getCredentials().readToken(Role.ADMIN))));
+    }
+
+    /** Returns the directory of the local cluster that {@code credentials} belong to. */
+    public static Optional<Path> findClusterDirectory(CredentialsDirectory credentials) {
+        return Optional.ofNullable(
+                        credentials.getPath().toAbsolutePath().normalize().getParent())
+                .filter(directory -> Files.exists(directory.resolve(ClusterManifest.FILE_NAME)));
     }
 
     public Path getLogFile(String name) {
@@ -232,15 +238,20 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts every process that is not running, and returns once the cluster takes writes. */
+    /** Starts every process that is neither running nor retired, and returns once the cluster takes writes. */
     public void startAll() {
         ClusterManifest manifest = getManifest();
         List<String> nodeNames = new ArrayList<>(listNames(manifest.nodes()));
         if (manifest.nodes().stream().allMatch(node -> node.pid() == 0)) {
             startProcesses(listNames(manifest.listProcesses()));
         } else {
-            // The ledger needs the nodes' marks to elect a leader. A removed member or a retired node exits again.
-            launchProcesses(listNames(manifest.listProcesses()));
+            // The ledger needs the nodes' marks to elect a leader. A removed member exits again, as does a retired
+            // node once it has found that it has nothing left to hand over.
+            manifest.nodes().stream()
+                    .filter(ProcessEntry.Node::hasRetired)
+                    .forEach(node -> nodeNames.remove(node.name()));
+            launchProcesses(listNames(manifest.ledger()));
+            launchProcesses(nodeNames);
             waitForLeader();
             adminClient.listNodes().stream()
                     .filter(node -> node.state() == NodeState.RETIRED)
@@ -286,6 +297,12 @@ public final class LocalCluster implements AutoCloseable {
         killAll();
         PrivateFiles.deleteTree(directory);
         close();
+    }
+
+    private @Nullable SSLContext findAdminSslContext() {
+        return getManifest().caFile() == null
+                ? null
+                : TrustedCertificates.createAdminSslContext(getCredentials().getCaFile());
     }
 
     private void launchProcesses(Collection<String> names) {

@@ -1,7 +1,9 @@
 package io.epochstore.launcher;
 
+import io.epochstore.common.RetirementMarker;
 import io.epochstore.core.runtime.Endpoint;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -57,6 +59,10 @@ public sealed interface ProcessEntry {
     /** A storage node. */
     record Node(String name, String rack, String processName, long pid, URI httpUrl, String rpcAddress, String dataDir)
             implements ProcessEntry {
+        boolean hasRetired() {
+            return new RetirementMarker(Path.of(dataDir)).exists();
+        }
+
         @Override
         public List<Integer> listPorts() {
             return List.of(httpUrl.getPort(), toEndpoint().port());

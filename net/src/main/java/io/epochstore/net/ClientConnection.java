@@ -14,6 +14,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
+import io.epochstore.net.security.ServerSession;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,6 +22,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,14 @@ final class ClientConnection extends FramedConnection {
 
     /** How long requests fail without a new attempt after this connection closes; 0 once it is established. */
     private long backoffNanos;
+
+    /** Null without TLS. Called once the TLS handshake is complete. */
+    private volatile @Nullable Supplier<ServerSession> serverIdentifier;
+
+    private @Nullable ServerSession server;
+
+    /** Whether a successor takes the new requests, and this connection closes once its own have ended. */
+    private boolean isDraining;
 
     private long lastRequestNanos;
     private long firstTimeoutNanos;
@@ -93,9 +105,9 @@ final class ClientConnection extends FramedConnection {
         }
     }
 
-    /** Whether the connection has closed and its backoff has passed. */
+    /** Whether the connection is draining, or has closed and its backoff has passed. */
     boolean isReplaceable(long nowNanos) {
-        return isClosed() && nowNanos - closeNanos >= backoffNanos;
+        return isDraining || (isClosed() && nowNanos - closeNanos >= backoffNanos);
     }
 
     /** Whether the connection closed so long ago that its backoff can be forgotten. */
@@ -112,7 +124,7 @@ final class ClientConnection extends FramedConnection {
 
     /** Removes the mark of {@link #activate} if no timeout is running, and returns whether it did. */
     boolean deactivateIfIdle() {
-        isActive = !isClosed() && (pendingRequests.getCount() > 0 || isSilent);
+        isActive = !isClosed() && (pendingRequests.getCount() > 0 || isSilent || isDraining);
         return !isActive;
     }
 
@@ -167,9 +179,13 @@ final class ClientConnection extends FramedConnection {
             }
             failRequests(expired, createFailure(ErrorCode.TIMEOUT, "no response within the timeout"));
         }
+        if (server != null && acceptCheck(server.checkCredentials())) {
+            isDraining = server.isOutdated(nowNanos);
+        }
         if (isSilent && nowNanos - firstTimeoutNanos >= SILENCE_TIMEOUT_NANOS) {
             close(ErrorCode.UNREACHABLE, "the connection is silent");
-        } else if (pendingRequests.getCount() == 0 && nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS) {
+        } else if (pendingRequests.getCount() == 0
+                && (isDraining || nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS)) {
             close(ErrorCode.UNREACHABLE, "the connection is idle");
         }
     }
@@ -203,7 +219,7 @@ final class ClientConnection extends FramedConnection {
             return;
         }
         Response response = decodeBody(responseCodec, body);
-        if (response != null) {
+        if (response != null && (server == null || acceptCheck(server.checkResponse(response)))) {
             Consumer<Response> handler = pendingRequests.removeRequest(requestId);
             if (handler != null) {
                 PayloadCarrier.visitPayloads(response, Payload::moveToHeap);
@@ -234,6 +250,14 @@ final class ClientConnection extends FramedConnection {
         }
     }
 
+    /** Closes the connection and returns false if there is a {@code refusal}. */
+    private boolean acceptCheck(@Nullable Failure refusal) {
+        if (refusal != null) {
+            close(refusal.code(), refusal.message());
+        }
+        return refusal == null;
+    }
+
     private boolean isEstablished() {
         return backoffNanos == 0;
     }
@@ -242,6 +266,13 @@ final class ClientConnection extends FramedConnection {
         Handshake.Envelope<Handshake.Status> envelope = decodeBody(Handshake.STATUS_CODEC, body);
         if (envelope == null) {
             return;
+        }
+        Supplier<ServerSession> identifier = serverIdentifier;
+        if (identifier != null) {
+            server = identifier.get();
+            if (!acceptCheck(server.checkCredentials())) {
+                return;
+            }
         }
         Handshake.Status status = envelope.body();
         Failure failure = transport.getVersion().negotiateVersion(envelope.sender()) == 0
@@ -310,10 +341,12 @@ final class ClientConnection extends FramedConnection {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (credentials != null) {
-                            channel.pipeline()
-                                    .addLast(credentials
-                                            .getSslContext()
-                                            .newHandler(channel.alloc(), target.host(), target.port()));
+                            SslContext sslContext = credentials.getSslContext();
+                            SslHandler sslHandler =
+                                    sslContext.newHandler(channel.alloc(), target.host(), target.port());
+                            channel.pipeline().addLast(sslHandler);
+                            serverIdentifier = () -> credentials.identifyServer(
+                                    sslHandler.engine().getSession(), sslContext, target.name());
                         }
                         attachTo(channel);
                     }

@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +17,40 @@ final class DatagramEnvelope {
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
     private final byte[] header;
-    private final @Nullable Mac mac;
+    private final Supplier<List<SecretKey>> keySource;
+    private List<SecretKey> keys = List.of();
+    private List<Mac> macs = List.of();
 
-    DatagramEnvelope(UUID clusterId, @Nullable SecretKey key) {
+    /** {@code keySource} returns the accepted keys, of which the first signs; none without credentials. */
+    DatagramEnvelope(UUID clusterId, Supplier<List<SecretKey>> keySource) {
         header = ByteBuffer.allocate(HEADER_BYTES)
                 .put(VERSION)
                 .putLong(clusterId.getMostSignificantBits())
                 .putLong(clusterId.getLeastSignificantBits())
                 .array();
-        mac = key == null ? null : createMac(key);
+        this.keySource = keySource;
     }
 
     byte[] wrapPayload(byte[] payload) {
+        refreshKeys();
+        return encodeDatagram(payload, macs.isEmpty() ? null : macs.getFirst());
+    }
+
+    /** Returns the payload, or null if the datagram has another version or cluster ID, or is not authentic. */
+    byte @Nullable [] unwrapPayload(byte[] datagram) {
+        refreshKeys();
+        int endIndex = datagram.length - getTagBytes();
+        if (endIndex < HEADER_BYTES) {
+            return null;
+        }
+        byte[] payload = Arrays.copyOfRange(datagram, HEADER_BYTES, endIndex);
+        boolean isAuthentic = macs.isEmpty()
+                ? Arrays.equals(encodeDatagram(payload, null), datagram)
+                : macs.stream().anyMatch(mac -> MessageDigest.isEqual(encodeDatagram(payload, mac), datagram));
+        return isAuthentic ? payload : null;
+    }
+
+    private byte[] encodeDatagram(byte[] payload, @Nullable Mac mac) {
         ByteBuffer datagram = ByteBuffer.allocate(HEADER_BYTES + payload.length + getTagBytes())
                 .put(header)
                 .put(payload);
@@ -37,18 +61,16 @@ final class DatagramEnvelope {
         return datagram.array();
     }
 
-    /** Returns the payload, or null if the datagram has another version or cluster ID, or is not authentic. */
-    byte @Nullable [] unwrapPayload(byte[] datagram) {
-        int endIndex = datagram.length - getTagBytes();
-        if (endIndex < HEADER_BYTES) {
-            return null;
+    private void refreshKeys() {
+        List<SecretKey> currentKeys = keySource.get();
+        if (!currentKeys.equals(keys)) {
+            keys = currentKeys;
+            macs = keys.stream().map(DatagramEnvelope::createMac).toList();
         }
-        byte[] payload = Arrays.copyOfRange(datagram, HEADER_BYTES, endIndex);
-        return MessageDigest.isEqual(wrapPayload(payload), datagram) ? payload : null;
     }
 
     private int getTagBytes() {
-        return mac == null ? 0 : mac.getMacLength();
+        return macs.isEmpty() ? 0 : macs.getFirst().getMacLength();
     }
 
     private static Mac createMac(SecretKey key) {

@@ -12,6 +12,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,8 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
     private NettyDatagramTransport(NettyEventLoop loop, ServerConfig config) {
         this.loop = loop;
         Credentials credentials = config.credentials();
-        envelope = new DatagramEnvelope(config.clusterId(), credentials == null ? null : credentials.getDatagramKey());
+        envelope =
+                new DatagramEnvelope(config.clusterId(), credentials == null ? List::of : credentials::getDatagramKeys);
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(NettyEventLoop.getDatagramChannelType())

@@ -3,6 +3,7 @@ package io.epochstore.net;
 import io.epochstore.net.security.Credentials;
 import java.net.InetSocketAddress;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param port 0 selects a free port
  * @param credentials null for plain text without authentication
  * @param isInsecureAllowed permits an address beyond loopback without credentials
+ * @param nodeNames returns the name of a node ID in the process's map, or null. Called on the server's loop.
  */
 public record ServerConfig(
         UUID clusterId,
@@ -19,7 +21,23 @@ public record ServerConfig(
         String host,
         int port,
         @Nullable Credentials credentials,
-        boolean isInsecureAllowed) {
+        boolean isInsecureAllowed,
+        IntFunction<@Nullable String> nodeNames) {
+
+    /** Creates the configuration of a port whose requests name no node ID. */
+    public ServerConfig(
+            UUID clusterId,
+            String name,
+            String host,
+            int port,
+            @Nullable Credentials credentials,
+            boolean isInsecureAllowed) {
+        this(clusterId, name, host, port, credentials, isInsecureAllowed, _ -> null);
+    }
+
+    public ServerConfig withNodeNames(IntFunction<@Nullable String> newNodeNames) {
+        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, newNodeNames);
+    }
 
     InetSocketAddress resolveAddress() {
         return ListenPolicy.resolveAddress(host, port, credentials, isInsecureAllowed);

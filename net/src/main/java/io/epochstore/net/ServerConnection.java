@@ -12,8 +12,6 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
-import io.epochstore.core.message.Request.GetMap;
-import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
@@ -21,13 +19,11 @@ import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.net.security.Role;
+import io.epochstore.net.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.ssl.SslHandler;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,18 +55,15 @@ final class ServerConnection extends FramedConnection {
     /** Closing with unread input would reset the connection, and could discard the error before the client reads it. */
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final Set<Role> PEER_ROLES = Role.PEER.getImpliedRoles();
-
     private final RpcServer server;
     private final ServerConfig config;
     private final RequestHandler handler;
     private final @Nullable SslHandler sslHandler;
 
-    /** Empty until the handshake has succeeded. */
-    private Set<Role> roles = Set.of();
+    /** Null until the handshake has succeeded. */
+    private @Nullable Caller caller;
 
-    /** Null unless the roles come from a token. */
-    private @Nullable String token;
+    private boolean hasFailed;
 
     private int version = ProcessVersion.CURRENT.maxVersion();
     private Codec<Request> requestCodec = Request.CODEC;
@@ -97,7 +90,7 @@ final class ServerConnection extends FramedConnection {
         lastProgressNanos = loop.readNanos();
     }
 
-    /** Closes the connection if it makes no progress, and applies changes of the token's roles. */
+    /** Closes the connection if it makes no progress, and applies changes of the credentials. */
     void checkConnection(long nowNanos, boolean isMemoryLow) {
         if (hasProgressed) {
             hasProgressed = false;
@@ -105,8 +98,8 @@ final class ServerConnection extends FramedConnection {
         }
         if (inProgressByteCount == 0 && nowNanos - lastProgressNanos >= getProgressTimeoutNanos(isMemoryLow)) {
             closeSocket();
-        } else if (token != null) {
-            authorizeToken(token);
+        } else if (caller != null && !hasFailed) {
+            checkCaller(caller);
         }
     }
 
@@ -114,12 +107,12 @@ final class ServerConnection extends FramedConnection {
         if (isMemoryLow && getUnsentByteCount() + getUnparsedByteCount() > 0) {
             return STALL_TIMEOUT_NANOS;
         }
-        return roles.isEmpty() ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+        return caller == null ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
     }
 
     @Override
     int getMaxInputFrameBytes() {
-        return roles.isEmpty() ? Handshake.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
+        return caller == null ? Handshake.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
     }
 
     @Override
@@ -149,7 +142,7 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleFrame(long requestId, ByteBuf body) {
         hasProgressed = true;
-        if (roles.isEmpty()) {
+        if (caller == null) {
             handleHello(body);
             return;
         }
@@ -162,10 +155,9 @@ final class ServerConnection extends FramedConnection {
         if (request == null) {
             return;
         }
-        Role requiredRole = getRequiredRole(request);
-        if (!roles.contains(requiredRole)) {
-            String message = "%s needs role=%s".formatted(request.getClass().getSimpleName(), requiredRole.getKey());
-            writeResponse(requestId, new Failure(ErrorCode.UNAUTHORIZED, message));
+        Failure refusal = caller.checkRequest(request);
+        if (refusal != null) {
+            writeResponse(requestId, refusal);
         } else if (isSmallWrite(request)
                 ? server.isPastSmallWriteLimit()
                 : server.isPastHardLimit() && !isLivenessSignal(request)) {
@@ -179,7 +171,7 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleProtocolError(Failure failure) {
         LOG.debug("closing a connection: {}", failure.message());
-        token = null;
+        hasFailed = true;
         writeStatus(failure);
         discardInput();
         loop.schedule(LINGER_NANOS, this::closeSocket);
@@ -243,12 +235,13 @@ final class ServerConnection extends FramedConnection {
         } else if (!hello.targetName().equals(Endpoint.ANY_NAME)
                 && !hello.targetName().equals(config.name())) {
             handleProtocolError(new Failure(ErrorCode.WRONG_TARGET, "the server has name=" + config.name()));
-        } else if (sslHandler == null || hasPeerCertificate(sslHandler)) {
-            roles = PEER_ROLES;
-            writeStatus(null);
-        } else if (authorizeToken(hello.token())) {
-            token = hello.token();
-            writeStatus(null);
+        } else {
+            SSLSession session = sslHandler == null ? null : sslHandler.engine().getSession();
+            Caller newCaller = Caller.authenticate(config.credentials(), session, hello.token(), config.nodeNames());
+            if (checkCaller(newCaller)) {
+                caller = newCaller;
+                writeStatus(null);
+            }
         }
     }
 
@@ -270,35 +263,13 @@ final class ServerConnection extends FramedConnection {
         return true;
     }
 
-    /** Takes the token's roles, or ends the connection and returns false if it has none. */
-    private boolean authorizeToken(String clientToken) {
-        roles = Objects.requireNonNull(config.credentials()).getAuthorizer().getRoles(clientToken);
-        if (roles.isEmpty()) {
-            handleProtocolError(new Failure(ErrorCode.UNAUTHORIZED, "the token is missing or not valid"));
+    /** Ends the connection and returns false if the credentials of {@code checkedCaller} are not valid now. */
+    private boolean checkCaller(Caller checkedCaller) {
+        Failure refusal = checkedCaller.checkCredentials(loop.readNanos());
+        if (refusal != null) {
+            handleProtocolError(refusal);
         }
-        return !roles.isEmpty();
-    }
-
-    private static boolean hasPeerCertificate(SslHandler sslHandler) {
-        try {
-            return sslHandler.engine().getSession().getPeerCertificates().length > 0;
-        } catch (SSLPeerUnverifiedException e) {
-            return false;
-        }
-    }
-
-    private static Role getRequiredRole(Request request) {
-        return switch (request) {
-            case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
-            case BlobRequest _, GetMap _, Ping _ -> Role.READ;
-            case SyncRequest _,
-                    LedgerRequest _,
-                    Request.MemberCall _,
-                    Request.GetInventory _,
-                    Request.RaiseMark _,
-                    Request.AnnounceMap _,
-                    Request.PingPeer _ -> Role.PEER;
-        };
+        return refusal == null;
     }
 
     private static boolean isSmallWrite(Request request) {

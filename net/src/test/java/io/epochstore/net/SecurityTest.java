@@ -10,12 +10,15 @@ import static io.epochstore.net.RpcFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.codec.NestedValue;
+import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
@@ -26,19 +29,22 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.security.ClientCredentials;
+import io.epochstore.net.security.CredentialFile;
 import io.epochstore.net.security.Credentials;
+import io.epochstore.net.security.Role;
+import io.epochstore.net.security.TestAuthority;
 import io.epochstore.net.security.TokenAuthorizer;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +57,8 @@ class SecurityTest {
     private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority(0);
 
     private final RpcFixture fixture = new RpcFixture();
-    private final List<Credentials> loadedCredentials = new ArrayList<>();
+    private TestAuthority authority;
+    private TestAuthority foreignAuthority;
     private Credentials credentials;
     private Endpoint server;
 
@@ -60,13 +67,17 @@ class SecurityTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        credentials = createCredentials("cluster");
-        server = fixture.startServer(createConfig(CLUSTER_ID, 0, credentials), ECHO_HANDLER);
+        authority = new TestAuthority(directory.resolve("cluster"));
+        foreignAuthority = new TestAuthority(directory.resolve("foreign"));
+        credentials = authority.issueCredentials("node-1");
+        server = fixture.startServer(
+                createConfig(CLUSTER_ID, 0, credentials).withNodeNames(nodeId -> "node-" + nodeId), ECHO_HANDLER);
     }
 
     @AfterEach
     void closeFixture() {
-        loadedCredentials.forEach(Credentials::close);
+        authority.close();
+        foreignAuthority.close();
         fixture.close();
     }
 
@@ -101,13 +112,15 @@ class SecurityTest {
         assertFailure(callWithToken("", new Ping()), ErrorCode.UNAUTHORIZED, "token");
         assertFailure(fixture.pingServer(server), ErrorCode.UNREACHABLE, "TLS");
 
-        Credentials foreign = createCredentials("foreign");
+        Credentials foreign = foreignAuthority.issueCredentials("node-1");
         assertFailure(callServer(foreign.getPeerCredentials(), new Ping()), ErrorCode.UNAUTHORIZED, "TLS handshake");
 
-        Files.write(directory.resolve("foreign").resolve(Credentials.CA_FILE), Files.readAllBytes(getCaFile()));
-        try (Credentials trusting = Credentials.load(directory.resolve("foreign"))) {
-            assertThat(callServer(trusting.getPeerCredentials(), PEER_REQUEST)).isInstanceOf(Failure.class);
-        }
+        Files.write(
+                foreignAuthority.getFile("node-1", Credentials.CA_FILE),
+                Files.readAllBytes(getCaFile()),
+                StandardOpenOption.APPEND);
+        assertThat(callServer(foreignAuthority.loadCredentials("node-1").getPeerCredentials(), PEER_REQUEST))
+                .isInstanceOf(Failure.class);
     }
 
     @Test
@@ -116,7 +129,9 @@ class SecurityTest {
                 new NettyTransport(fixture.clientLoop, CLUSTER_ID, ClientCredentials.load(getCaFile(), "reader"));
         assertThat(fixture.callServer(transport, server, new Ping())).isEqualTo(Response.DONE);
 
-        Files.writeString(directory.resolve("cluster").resolve(Credentials.TOKEN_FILE), "read new-reader\n");
+        Files.writeString(
+                authority.getFile("node-1", Credentials.TOKEN_FILE),
+                "read " + TokenAuthorizer.formatHash("new-reader"));
 
         waitUntil(() -> fixture.callServer(transport, server, new Ping()) instanceof Failure failure
                 && failure.code() == ErrorCode.UNAUTHORIZED);
@@ -124,18 +139,19 @@ class SecurityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"secret", "peer secret", "read secret extra"})
-    void malformedTokenLineIsReportedWithoutItsText(String line) throws IOException {
-        Path file = Files.writeString(directory.resolve("tokens"), "read valid\n" + line);
+    @ValueSource(strings = {"secret", "peer secret", "read secret", "read secret extra"})
+    void malformedTokenLineIsReportedWithoutItsText(String line) {
+        var file = new CredentialFile(Path.of("tokens"), "read " + TokenAuthorizer.formatHash("valid") + "\n" + line);
 
-        assertThatThrownBy(() -> TokenAuthorizer.watchFile(file))
+        assertThatThrownBy(() -> TokenAuthorizer.parseFile(file))
                 .hasMessageContaining("line 2")
                 .hasMessageNotContaining("secret");
     }
 
     @Test
     void namesAMissingCredentialsFile() {
-        assertThatThrownBy(() -> Credentials.load(directory)).hasMessageContaining(Credentials.CA_FILE);
+        assertThatThrownBy(() -> Credentials.load(directory, "node-1", false))
+                .hasMessageContaining(Credentials.CA_FILE);
     }
 
     @Test
@@ -157,7 +173,7 @@ class SecurityTest {
                 .join();
         List<ServerConfig> senders = List.of(
                 createConfig(CLUSTER_ID, 0, null),
-                createConfig(CLUSTER_ID, 0, createCredentials("foreign")),
+                createConfig(CLUSTER_ID, 0, foreignAuthority.issueCredentials("node-1")),
                 createConfig(new UUID(9, 9), 0, credentials),
                 createConfig(CLUSTER_ID, 0, credentials));
 
@@ -173,8 +189,154 @@ class SecurityTest {
         assertThat(received).containsExactly((byte) 3);
     }
 
+    @Test
+    void storedHashIsNotAToken() throws IOException {
+        String hash = TokenAuthorizer.formatHash("operator");
+        for (String token : List.of(hash, hash.substring(TokenAuthorizer.HASH_PREFIX.length()))) {
+            assertFailure(callWithToken(token, new Ping()), ErrorCode.UNAUTHORIZED, "token");
+            assertThat(credentials.getAuthorizer().getRoles(token)).isEmpty();
+        }
+    }
+
+    @Test
+    void nativeClientPresentsNothingThatHttpAccepts() throws IOException {
+        assertThat(credentials.getAuthorizer().getRoles("operator")).contains(Role.ADMIN);
+        assertThat(credentials
+                        .getAuthorizer()
+                        .getRoles(
+                                ClientCredentials.load(getCaFile(), "operator").getToken()))
+                .isEmpty();
+    }
+
+    @Test
+    void nodeCertificateCannotCallAsAMember() throws Exception {
+        ClientCredentials member = authority.issueCredentials("ledger-1").getPeerCredentials();
+        for (Request request : List.of(
+                new Request.MemberCall(NestedValue.EMPTY),
+                new Request.RaiseMark(HighWaterMark.NONE),
+                new Request.GetInventory(),
+                new Request.PingPeer(1))) {
+            assertFailure(callServer(credentials.getPeerCredentials(), request), ErrorCode.UNAUTHORIZED, "role=member");
+            assertThat(callServer(member, request)).isEqualTo(Response.DONE);
+        }
+    }
+
+    @Test
+    void nodeCertificateCannotCallAsAnotherNode() throws Exception {
+        ClientCredentials owner = authority.issueCredentials("node-2").getPeerCredentials();
+        var profile = new NodeProfile(new Endpoint("node-2", HOST, 1), "", "rack", "host", 1);
+        var statistics = new NodeStatistics(0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
+        for (Request request : List.of(
+                new LedgerRequest.Register(CLUSTER_ID, profile, CLUSTER_ID, CLUSTER_ID, 0),
+                new LedgerRequest.Heartbeat(
+                        2,
+                        1,
+                        1,
+                        true,
+                        List.of(),
+                        List.of(),
+                        statistics,
+                        null,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of()),
+                new SyncRequest.PullLogs(1, 2, List.of()),
+                new SyncRequest.AnnounceLogs(2, List.of()),
+                new SyncRequest.ConfirmHeld(1, 2, 0, List.of(), false, null),
+                new SyncRequest.ConfirmHeld(1, 1, 0, List.of(), false, profile.endpoint()))) {
+            assertFailure(
+                    callServer(credentials.getPeerCredentials(), request), ErrorCode.UNAUTHORIZED, "not for node-2");
+            assertThat(callServer(owner, request)).isEqualTo(Response.DONE);
+        }
+    }
+
+    @Test
+    void nodeCertificateCannotServeAsAnotherProcess() throws Exception {
+        Transport transport = createTransport(authority.issueCredentials("node-3"));
+        for (String name : List.of("ledger-1", "node-2")) {
+            Endpoint target =
+                    fixture.startServer(new ServerConfig(CLUSTER_ID, name, HOST, 0, credentials, false), ECHO_HANDLER);
+            assertFailure(
+                    fixture.callServer(transport, target, new Ping()),
+                    ErrorCode.WRONG_TARGET,
+                    "storage nodes [node-1]");
+        }
+        Endpoint target = fixture.startServer(
+                createConfig(CLUSTER_ID, 0, credentials),
+                (_, responder) -> responder.accept(new Response.HeartbeatAck(1, true, 1, 0)));
+        assertFailure(
+                fixture.callServer(transport, target, PEER_REQUEST), ErrorCode.WRONG_TARGET, "not a ledger member");
+    }
+
+    @Test
+    void revocationEndsOpenConnectionsInBothDirections() throws Exception {
+        Credentials stolen = authority.issueCredentials("node-2");
+        Endpoint stolenServer =
+                fixture.startServer(new ServerConfig(CLUSTER_ID, "node-2", HOST, 0, stolen, false), ECHO_HANDLER);
+        Transport inbound = createTransport(stolen);
+        Transport outbound = createTransport(credentials);
+        assertThat(fixture.callServer(inbound, server, PEER_REQUEST)).isEqualTo(Response.DONE);
+        assertThat(fixture.callServer(outbound, stolenServer, PEER_REQUEST)).isEqualTo(Response.DONE);
+
+        // A file that cannot be loaded must not delay the revocation.
+        Files.writeString(authority.getFile("node-1", Credentials.CERTIFICATE_FILE), "truncated");
+        Files.writeString(
+                authority.getFile("node-1", Credentials.REVOCATION_FILE),
+                TestAuthority.getMachineId("node-2") + " node-2\r\n");
+
+        waitUntil(() ->
+                fixture.callServer(inbound, server, PEER_REQUEST).toString().contains("revoked"));
+        waitUntil(() -> fixture.callServer(outbound, stolenServer, PEER_REQUEST)
+                .toString()
+                .contains("revoked"));
+        assertFailure(callServer(stolen.getPeerCredentials(), new Ping()), ErrorCode.UNAUTHORIZED, "revoked");
+    }
+
+    @Test
+    void keepsItsCertificateUntilTheNewOneIsValid() throws Exception {
+        Path keyFile = authority.getFile("node-1", Credentials.PRIVATE_KEY_FILE);
+        Object oldContext = credentials.getRpcContext();
+        authority.writeDirectory("node-2");
+
+        Files.write(keyFile, Files.readAllBytes(authority.getFile("node-2", Credentials.PRIVATE_KEY_FILE)));
+        waitUntil(() -> credentials.getStatus().hasReloadError());
+        assertThat(callWithToken("reader", new Ping())).isEqualTo(Response.DONE);
+        assertThatThrownBy(() -> authority.loadCredentials("node-1")).hasMessageContaining("is not the key of");
+        assertThatThrownBy(() -> Credentials.load(keyFile.getParent(), "node-1", true))
+                .hasMessageContaining("not for the ledger member");
+        assertThatThrownBy(() -> Credentials.load(keyFile.getParent(), "node-2", false))
+                .hasMessageContaining("not for the storage node node-2");
+
+        authority.writeDirectory("node-1");
+        waitUntil(() -> !credentials.getStatus().hasReloadError());
+        assertThat(credentials.getRpcContext()).isNotSameAs(oldContext);
+        assertThat(callWithToken("reader", new Ping())).isEqualTo(Response.DONE);
+    }
+
+    @Test
+    void acceptsEveryListedGossipKeyAndSignsWithTheFirst() {
+        SecretKey oldKey = new SecretKeySpec(new byte[] {1}, "HmacSHA256");
+        SecretKey newKey = new SecretKeySpec(new byte[] {2}, "HmacSHA256");
+        List<List<SecretKey>> steps =
+                List.of(List.of(oldKey), List.of(oldKey, newKey), List.of(newKey, oldKey), List.of(newKey));
+        AtomicInteger receiverStep = new AtomicInteger();
+        var receiver = new DatagramEnvelope(CLUSTER_ID, () -> steps.get(receiverStep.get()));
+        for (; receiverStep.get() < steps.size(); receiverStep.incrementAndGet()) {
+            for (List<SecretKey> senderKeys : steps) {
+                byte[] datagram = new DatagramEnvelope(CLUSTER_ID, () -> senderKeys).wrapPayload(new byte[] {7});
+                assertThat(receiver.unwrapPayload(datagram) != null)
+                        .isEqualTo(steps.get(receiverStep.get()).contains(senderKeys.getFirst()));
+            }
+        }
+    }
+
+    private Transport createTransport(Credentials caller) {
+        return new NettyTransport(fixture.clientLoop, CLUSTER_ID, caller.getPeerCredentials());
+    }
+
     private Path getCaFile() {
-        return directory.resolve("cluster").resolve(Credentials.CA_FILE);
+        return authority.getCaFile();
     }
 
     private Response callWithToken(String token, Request request) throws IOException {
@@ -183,26 +345,5 @@ class SecurityTest {
 
     private Response callServer(ClientCredentials caller, Request request) {
         return fixture.callServer(new NettyTransport(fixture.clientLoop, CLUSTER_ID, caller), server, request);
-    }
-
-    private Credentials createCredentials(String name) throws Exception {
-        // Every CA has the same subject, so that a foreign peer does present its certificate.
-        X509Bundle authority = new CertificateBuilder()
-                .subject("CN=ca")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        X509Bundle leaf = new CertificateBuilder().subject("CN=server").buildIssuedBy(authority);
-        Path path = Files.createDirectory(directory.resolve(name));
-        Files.writeString(path.resolve(Credentials.CA_FILE), authority.getRootCertificatePEM());
-        Files.writeString(path.resolve(Credentials.CERTIFICATE_FILE), leaf.getCertificatePathPEM());
-        Files.writeString(path.resolve(Credentials.PRIVATE_KEY_FILE), leaf.getPrivateKeyPEM());
-        Files.writeString(
-                path.resolve(Credentials.DATAGRAM_KEY_FILE),
-                Digest.compute(name.getBytes(StandardCharsets.UTF_8)) + "\r\n");
-        Files.writeString(
-                path.resolve(Credentials.TOKEN_FILE),
-                "\uFEFFread reader\r\n\r\n# comment\r\nWRITE writer\r\n admin-read observer \r\nadmin operator");
-        loadedCredentials.add(Credentials.load(path));
-        return loadedCredentials.getLast();
     }
 }

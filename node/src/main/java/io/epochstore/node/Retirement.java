@@ -2,6 +2,7 @@ package io.epochstore.node;
 
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.sync.SyncService;
 import java.util.function.Consumer;
 
@@ -16,10 +17,10 @@ final class Retirement {
 
     private final SyncService sync;
     private final Endpoint endpoint;
-    private final Consumer<String> exitHandler;
+    private final Consumer<StopCause> exitHandler;
     private boolean isHandled;
 
-    Retirement(NodeContext context, SyncService sync, Endpoint endpoint, Consumer<String> exitHandler) {
+    Retirement(NodeContext context, SyncService sync, Endpoint endpoint, Consumer<StopCause> exitHandler) {
         this.sync = sync;
         this.endpoint = endpoint;
         this.exitHandler = exitHandler;
@@ -38,6 +39,7 @@ final class Retirement {
     /** Hands the blobs over and exits. The ledger had retired the directory at {@code retiredEpoch}. */
     void startHandover(long retiredEpoch) {
         isHandled = true;
-        sync.startHandover(endpoint, retiredEpoch, () -> exitHandler.accept(EXIT_MESSAGE));
+        sync.startHandover(
+                endpoint, retiredEpoch, () -> exitHandler.accept(new StopCause(StopCause.Kind.RETIRED, EXIT_MESSAGE)));
     }
 }

@@ -29,6 +29,7 @@ import io.epochstore.node.membership.MapWatcher;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.Registrar;
+import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.Suspicion;
 import io.epochstore.node.membership.ViewPersister;
 import io.epochstore.node.replica.ExistenceHandler;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class StorageNode implements RequestHandler {
     private static final long LATENCY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final NodeConfig config;
     private final NodeContext context;
     private final LocalView view;
     private final TrafficMeter readMeter = new TrafficMeter();
@@ -77,13 +79,14 @@ public final class StorageNode implements RequestHandler {
     private final WriteForwarder forwarder;
     private final SyncService sync;
 
-    private Consumer<String> fatalErrorHandler = message -> {
-        throw new IllegalStateException(message);
+    private Consumer<StopCause> fatalErrorHandler = cause -> {
+        throw new IllegalStateException(cause.message());
     };
     private long activeIncarnation;
     private volatile long reportedEpoch;
 
     public StorageNode(NodeConfig config, EventLoop loop, Transport transport, BlobStore store, Suspicion suspicion) {
+        this.config = config;
         view = new LocalView(loop);
         context = new NodeContext(loop, transport, store, view, suspicion);
         view.addListener(map -> applyClusterVersion(map, config.version()));
@@ -115,7 +118,7 @@ public final class StorageNode implements RequestHandler {
     /** Registers with the ledger and starts the background work. The store has been recovered. */
     public void start() {
         persister.start();
-        mapWatcher.start();
+        mapWatcher.start(majorityCheck::isMajorityUnreachable);
         registrar.start();
         majorityCheck.refresh();
         lease.start();
@@ -176,7 +179,7 @@ public final class StorageNode implements RequestHandler {
     }
 
     /** Sets what is told that the node can never serve, such as after the ledger refused its registration. */
-    public void setFatalErrorHandler(Consumer<String> handler) {
+    public void setFatalErrorHandler(Consumer<StopCause> handler) {
         fatalErrorHandler = handler;
     }
 
@@ -204,14 +207,15 @@ public final class StorageNode implements RequestHandler {
                 TimeUnit.NANOSECONDS.toMicros(retryMeter.getRetryNanos()));
     }
 
-    private void stopNode(String cause) {
+    private void stopNode(StopCause cause) {
         fatalErrorHandler.accept(cause);
     }
 
     private void applyClusterVersion(ClusterMap map, ProcessVersion version) {
         if (map.clusterVersion() > version.maxVersion()) {
-            stopNode("the cluster has committed version %d, but this node runs %s"
-                    .formatted(map.clusterVersion(), version));
+            String message = "the cluster has committed version %d, but this node runs %s"
+                    .formatted(map.clusterVersion(), version);
+            stopNode(new StopCause(StopCause.Kind.PERMANENT_FAILURE, message));
         } else {
             context.store().setClusterVersion(map.clusterVersion());
         }
@@ -242,7 +246,8 @@ public final class StorageNode implements RequestHandler {
                     sync.listUnavailableDigests(),
                     sync.listHolderReports(),
                     context.store().listDamagedPartitions(),
-                    sync.listLaggingPartitions());
+                    sync.listLaggingPartitions(),
+                    config.credentialStatus().get());
         }
 
         @Override

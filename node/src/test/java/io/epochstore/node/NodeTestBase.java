@@ -109,8 +109,8 @@ public abstract class NodeTestBase {
                 transport,
                 store,
                 Suspicion.NONE);
-        node.setFatalErrorHandler(message -> {
-            exitMessages.add(message);
+        node.setFatalErrorHandler(cause -> {
+            exitMessages.add(cause.message());
             loop.kill();
         });
         transport.setRequestHandler(node);

@@ -59,7 +59,14 @@ class NodeRestartTest {
                 () -> admin.findNode(NODE_NAME).orElseThrow().health() == NodeHealth.DOWN);
         admin.runOperation(OperationType.RETIRE, List.of(NODE_NAME), ClusterFixture.TIMEOUT);
 
-        fixture.runCli("server", "--config=cluster/config/%s.conf".formatted(NODE_NAME))
-                .assertFailure(1, "handing over blobCount=", "has handed all its blobs over");
+        assertThat(fixture.runCli("server", "--config=cluster/config/%s.conf".formatted(NODE_NAME))
+                        .assertSuccess()
+                        .stderr())
+                .contains("handing over blobCount=", "has handed all its blobs over")
+                .doesNotContain("ERROR");
+
+        long lastPid = cluster.getManifest().getProcess(NODE_NAME).pid();
+        cluster.startAll();
+        assertThat(cluster.getManifest().getProcess(NODE_NAME).pid()).isEqualTo(lastPid);
     }
 }

@@ -18,6 +18,7 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.credentials.Machine;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
@@ -33,6 +34,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +69,7 @@ class PortSecurityTest {
     private static CredentialsDirectory secrets;
     private static CredentialsDirectory foreignSecrets;
     private static Credentials peerCredentials;
+    private static Credentials memberCredentials;
 
     /** Trusts this cluster's CA, but has the certificate and the gossip key of another cluster. */
     private static Credentials foreignCredentials;
@@ -79,12 +84,17 @@ class PortSecurityTest {
         secrets = cluster.getCredentials();
         foreignSecrets = new CredentialsDirectory(fixture.getScratchDirectory().resolve("foreign"));
         foreignSecrets.createTokens();
-        foreignSecrets.createCertificates(List.of(HOST));
+        foreignSecrets.createAuthority(List.of());
+        Path foreignDirectory = foreignSecrets.issueCertificate(
+                "node-1", false, List.of("node-*"), List.of(HOST), CredentialsDirectory.DEFAULT_VALIDITY);
         Files.write(
-                foreignSecrets.getServerDirectory().resolve(Credentials.CA_FILE),
-                Files.readAllBytes(secrets.getCaFile()));
-        peerCredentials = fixture.addResource(Credentials.load(secrets.getServerDirectory()));
-        foreignCredentials = fixture.addResource(Credentials.load(foreignSecrets.getServerDirectory()));
+                foreignDirectory.resolve(Credentials.CA_FILE),
+                Files.readAllBytes(secrets.getCaFile()),
+                StandardOpenOption.APPEND);
+        peerCredentials = fixture.addResource(Credentials.load(secrets.getMachineDirectory("node-4"), "node-4", false));
+        memberCredentials =
+                fixture.addResource(Credentials.load(secrets.getMachineDirectory("ledger-2"), "ledger-2", true));
+        foreignCredentials = fixture.addResource(Credentials.load(foreignDirectory, "node-4", false));
         loop = fixture.addResource(new NettyEventLoop("caller", Throwable::printStackTrace));
 
         // The callers of the other tests then reach processes that log as much as they can.
@@ -107,10 +117,15 @@ class PortSecurityTest {
         List<String> secretTexts = new ArrayList<>();
         for (CredentialsDirectory directory : List.of(secrets, foreignSecrets)) {
             CredentialsDirectory.TOKEN_ROLES.stream().map(directory::readToken).forEach(secretTexts::add);
-            for (String name : List.of(Credentials.DATAGRAM_KEY_FILE, Credentials.PRIVATE_KEY_FILE)) {
-                Files.readAllLines(directory.getServerDirectory().resolve(name)).stream()
-                        .filter(line -> line.length() >= 64)
-                        .forEach(secretTexts::add);
+            for (Machine machine : directory.listMachines()) {
+                for (String name : List.of(Credentials.DATAGRAM_KEY_FILE, Credentials.PRIVATE_KEY_FILE)) {
+                    Files.readAllLines(directory
+                                    .getMachineDirectory(machine.name())
+                                    .resolve(name))
+                            .stream()
+                            .filter(line -> line.length() >= 64)
+                            .forEach(secretTexts::add);
+                }
             }
         }
         for (ProcessEntry process : manifest.listProcesses()) {
@@ -178,11 +193,38 @@ class PortSecurityTest {
     }
 
     @Test
-    void ledgerRpcAndRaftPortsNeedAPeerCertificate() throws IOException {
+    void ledgerRpcPortNeedsAPeerAndRaftPortAMember() throws IOException {
         ProcessEntry.Ledger member = manifest.ledger().getFirst();
         checkRequest(member.toEndpoint(), new LedgerRequest.ProbeMajority(0), Role.PEER);
         checkRequest(member.toEndpoint(), new Request.GetMap(0, 0), Role.READ);
-        checkRequest(Endpoint.parse(member.raftAddress()), new Request.MemberCall(NestedValue.EMPTY), Role.PEER);
+        checkRequest(Endpoint.parse(member.raftAddress()), new Request.MemberCall(NestedValue.EMPTY), Role.MEMBER);
+    }
+
+    @Test
+    void noServerFileHasAToken() throws IOException {
+        List<String> tokens = CredentialsDirectory.TOKEN_ROLES.stream()
+                .map(secrets::readToken)
+                .toList();
+        try (Stream<Path> files = Files.walk(secrets.getPath())) {
+            assertThat(files.filter(file ->
+                            Files.isRegularFile(file) && !file.getParent().equals(secrets.getPath())))
+                    .isNotEmpty()
+                    .allSatisfy(file -> assertThat(file).content().doesNotContain(tokens));
+        }
+    }
+
+    /** The node's certificate is valid for the address of the members. */
+    @Test
+    void adminClientSendsNoTokenToAStorageNode() {
+        fixture.runCli(
+                        "status",
+                        "--url",
+                        manifest.nodes().getFirst().httpUrl(),
+                        "--ca-file",
+                        secrets.getCaFile(),
+                        "--token-file",
+                        secrets.getTokenFile(Role.ADMIN))
+                .assertFailure(1, "not a ledger member's");
     }
 
     /** The test takes over the UDP port of node-4, to which node-1 sends its answers. */
@@ -250,9 +292,11 @@ class PortSecurityTest {
                     .contains(ErrorCode.UNAUTHORIZED);
         }
         for (Role callerRole : Role.values()) {
-            ClientCredentials caller = callerRole == Role.PEER
-                    ? peerCredentials.getPeerCredentials()
-                    : ClientCredentials.load(secrets.getCaFile(), secrets.readToken(callerRole));
+            ClientCredentials caller = switch (callerRole) {
+                case PEER -> peerCredentials.getPeerCredentials();
+                case MEMBER -> memberCredentials.getPeerCredentials();
+                default -> ClientCredentials.load(secrets.getCaFile(), secrets.readToken(callerRole));
+            };
             var codeAssertion = assertThat(
                             findErrorCode(target, request, caller).orElse(null))
                     .as("%s to %s with role=%s", request, target, callerRole);

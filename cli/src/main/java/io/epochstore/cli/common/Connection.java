@@ -71,7 +71,7 @@ public final class Connection {
                         ExitCode.USAGE, "the admin API needs a token; pass --token-file or set EPOCHSTORE_TOKEN");
             }
             return new AdminClient(
-                    adminUrls, token, caFile == null ? null : TrustedCertificates.createSslContext(caFile));
+                    adminUrls, token, caFile == null ? null : TrustedCertificates.createAdminSslContext(caFile));
         }
 
         @Override

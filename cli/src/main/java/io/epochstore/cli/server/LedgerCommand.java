@@ -1,9 +1,13 @@
 package io.epochstore.cli.server;
 
+import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.ExitCode;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
+import io.epochstore.ledger.raft.DivergenceMarker;
+import io.epochstore.node.membership.StopCause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,10 +43,19 @@ public final class LedgerCommand extends ProcessCommand {
     public Integer call() throws InterruptedException {
         LedgerSettings settings = config.loadLedgerSettings();
         LedgerConfig member = settings.toConfig();
-        return runServers(List.of(settings), Map.of(settings.getName(), () -> {
+        return runServers(
+                List.of(settings), new Supervisor(Map.of(settings.getName(), () -> startMember(member)), null));
+    }
+
+    private static Server startMember(LedgerConfig member) throws IOException {
+        try {
             LedgerProcess process = LedgerProcess.start(member);
-            return new Supervisor.Server(settings.getName(), process, process::awaitTermination);
-        }));
+            return new Server(
+                    process,
+                    () -> process.awaitTermination().map(error -> new StopCause(StopCause.Kind.FAILURE, error)));
+        } catch (DivergenceMarker.DivergedException e) {
+            throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+        }
     }
 
     /** A command that writes the data directory of a member that is not running. */

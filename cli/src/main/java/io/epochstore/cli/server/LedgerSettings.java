@@ -31,7 +31,7 @@ final class LedgerSettings extends ProcessSettings {
                 listenHost,
                 getDataDirectory(),
                 listLedgerMembers(),
-                loadCredentials(),
+                loadCredentials(true),
                 credentialsDirectory != null
                         ? null
                         : PrivateFiles.readText(requireValue(adminTokenFile, "admin-token-file"))

@@ -72,7 +72,7 @@ final class NodeSettings extends ProcessSettings {
                 httpPort,
                 Objects.requireNonNullElse(capacityBytes, 0L),
                 gatewayThreadCount,
-                loadCredentials(),
+                loadCredentials(false),
                 isInsecureAllowed);
     }
 }

@@ -2,7 +2,6 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.Output;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,13 +18,12 @@ abstract class ProcessCommand implements Callable<Integer> {
     final Output output = new Output();
 
     /** Returns the exit code once the servers have stopped. With {@code --check}, only prints {@code settings}. */
-    final int runServers(List<? extends ProcessSettings> settings, Map<String, Callable<Supervisor.Server>> starters)
-            throws InterruptedException {
+    final int runServers(List<? extends ProcessSettings> settings, Supervisor supervisor) throws InterruptedException {
         if (isCheck) {
             ProcessSettings.printSettings(output, settings);
             return 0;
         }
         settings.getFirst().configureLogging(output);
-        return new Supervisor().runServers(starters);
+        return supervisor.runServers();
     }
 }

@@ -54,7 +54,7 @@ abstract class ProcessSettings {
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            description = "A server directory from `epochstore credentials`. Turns on TLS and tokens.")
+            description = "This machine's directory from `epochstore credentials issue`. Turns on TLS and tokens.")
     @Nullable
     Path credentialsDirectory;
 
@@ -83,12 +83,13 @@ abstract class ProcessSettings {
         return requireValue(ledgerMembers, "ledger");
     }
 
-    /** Returns the credentials, which last as long as the JVM, or null if the listen address permits plain text. */
+    /** Returns the credentials, which the caller closes, or null if the listen address permits plain text. */
     @Nullable
-    Credentials loadCredentials() {
+    Credentials loadCredentials(boolean isMember) {
         Credentials credentials;
         try {
-            credentials = credentialsDirectory == null ? null : Credentials.load(credentialsDirectory);
+            credentials =
+                    credentialsDirectory == null ? null : Credentials.load(credentialsDirectory, getName(), isMember);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,14 +2,21 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.common.RetirementMarker;
+import io.epochstore.net.security.Credentials;
+import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +26,8 @@ import picocli.CommandLine.Mixin;
         name = "server",
         description = {
             "Run a storage node in the foreground.",
-            "A --config file with [NAME] sections runs one node for each, in one JVM."
+            "A --config file with [NAME] sections runs one node for each, in one JVM.",
+            "SIGHUP reads it again, stops the nodes that it no longer has, and starts those that do not run."
         },
         sortOptions = false)
 public final class ServerCommand extends ProcessCommand {
@@ -29,8 +37,17 @@ public final class ServerCommand extends ProcessCommand {
     @Override
     public Integer call() throws InterruptedException {
         List<NodeSettings> settings = config.loadSettings(NodeSettings::new);
-        List<NodeProcessConfig> nodes =
-                settings.stream().map(NodeSettings::toConfig).toList();
+        Supplier<Map<String, Callable<Server>>> reloader = () -> createStarters(config.loadSettings(NodeSettings::new));
+        return runServers(settings, new Supervisor(createStarters(settings), config.file == null ? null : reloader));
+    }
+
+    /** Checks the settings of all nodes, and returns what starts each. */
+    private static Map<String, Callable<Server>> createStarters(List<NodeSettings> settings) {
+        List<NodeProcessConfig> nodes = new ArrayList<>();
+        for (NodeSettings node : settings) {
+            nodes.add(node.toConfig());
+            closeCredentials(nodes.getLast());
+        }
         checkDistinct("name", nodes.stream().map(NodeProcessConfig::name));
         checkDistinct("data-dir", nodes.stream().map(NodeProcessConfig::dataDirectory));
         checkDistinct(
@@ -39,13 +56,37 @@ public final class ServerCommand extends ProcessCommand {
                         .flatMap(node -> Stream.of(node.httpPort(), node.rpcPort())
                                 .filter(port -> port != 0)
                                 .map(port -> node.listenHost() + ":" + port)));
-        Map<String, Callable<Supervisor.Server>> starters = new LinkedHashMap<>();
-        nodes.forEach(node -> starters.put(node.name(), () -> {
+        Map<String, Callable<Server>> starters = new LinkedHashMap<>();
+        settings.forEach(node -> starters.put(node.getName(), () -> startNode(node.toConfig(), settings.size())));
+        return starters;
+    }
+
+    private static Server startNode(NodeProcessConfig node, int jvmNodeCount) throws IOException {
+        var marker = new RetirementMarker(node.dataDirectory());
+        NodeProcess process;
+        try {
             ClassInitializer.initializeNodeClasses();
-            NodeProcess process = NodeProcess.start(node, nodes.size());
-            return new Supervisor.Server(node.name(), process, process::awaitTermination);
-        }));
-        return runServers(settings, starters);
+            marker.deleteFile();
+            process = NodeProcess.start(node, jvmNodeCount);
+        } catch (IOException | RuntimeException e) {
+            closeCredentials(node);
+            throw e;
+        }
+        AutoCloseable closer = () -> {
+            process.close();
+            closeCredentials(node);
+        };
+        return new Server(closer, () -> {
+            Optional<StopCause> cause = process.awaitTermination();
+            if (cause.isPresent() && cause.get().kind() == StopCause.Kind.RETIRED) {
+                marker.createFile(cause.get().message());
+            }
+            return cause;
+        });
+    }
+
+    private static void closeCredentials(NodeProcessConfig node) {
+        Optional.ofNullable(node.credentials()).ifPresent(Credentials::close);
     }
 
     private static void checkDistinct(String key, Stream<?> values) {

@@ -47,6 +47,7 @@ public sealed interface LedgerRequest extends Request {
      * @param holderReports repeated until the map reflects them
      * @param damagedPartitions those with a copy that is known to be damaged or unreadable
      * @param laggingPartitions the node's current partitions in which sync has been behind for several seconds
+     * @param credentials null without TLS
      */
     @Tag(31)
     record Heartbeat(
@@ -61,8 +62,39 @@ public sealed interface LedgerRequest extends Request {
             List<Digest> unavailableDigests,
             List<HolderReport> holderReports,
             List<Integer> damagedPartitions,
-            List<Integer> laggingPartitions)
-            implements LedgerRequest {}
+            List<Integer> laggingPartitions,
+            @Nullable CredentialStatus credentials)
+            implements LedgerRequest {
+        /** Creates the heartbeat of a node without credentials. */
+        public Heartbeat(
+                int nodeId,
+                long incarnation,
+                long epoch,
+                boolean isDiskHealthy,
+                List<Integer> suspectedNodeIds,
+                List<SyncReport> reports,
+                NodeStatistics statistics,
+                @Nullable List<PartitionUsage> partitionUsage,
+                List<Digest> unavailableDigests,
+                List<HolderReport> holderReports,
+                List<Integer> damagedPartitions,
+                List<Integer> laggingPartitions) {
+            this(
+                    nodeId,
+                    incarnation,
+                    epoch,
+                    isDiskHealthy,
+                    suspectedNodeIds,
+                    reports,
+                    statistics,
+                    partitionUsage,
+                    unavailableDigests,
+                    holderReports,
+                    damagedPartitions,
+                    laggingPartitions,
+                    null);
+        }
+    }
 
     /** Whether the sender held blobs of {@code partition} at {@code epoch}, in which it was not assigned to the sender. */
     record HolderReport(int partition, long epoch, boolean isHeld) {}

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 
 /** The Prometheus metrics of one member. A scrape reads local state only, so it also works without a majority. */
 final class LedgerMetrics {
-    private record Sample(ClusterView cluster, List<NodeView> nodes, MemberStatus member) {}
+    private record Sample(
+            ClusterView cluster, List<NodeView> nodes, MemberStatus member, CredentialReport credentials) {}
 
     private record Series(MultiGauge gauge, Function<Sample, Stream<MultiGauge.Row<?>>> rows) {}
 
@@ -48,10 +49,13 @@ final class LedgerMetrics {
     }
 
     synchronized void sendMetrics(HttpExchange exchange) throws IOException {
+        CredentialReport credentials = CredentialReport.collectReport(context, List.of());
+        ClusterView cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         Sample sample = new Sample(
-                context.askCoordinator(LedgerAdmin::describeCluster),
+                cluster.withAddedChecks(credentials.listHealthChecks()),
                 context.askCoordinator(LedgerAdmin::listNodes),
-                context.member().getStatus());
+                context.member().getStatus(),
+                credentials);
         movedBytes.set(sample.cluster().bytesMoved());
         series.forEach(
                 entry -> entry.gauge().register(entry.rows().apply(sample).toList(), true));
@@ -116,6 +120,11 @@ final class LedgerMetrics {
                 ClusterView.Redundancy::partitionCount);
         addRedundancyGauge(
                 "cluster.blobs.by.copies", "Blobs by their number of live copies.", ClusterView.Redundancy::blobCount);
+        addSeries(
+                "cluster.certificate.remaining.seconds",
+                "The time until the first certificate or CA of this member or a storage node expires.",
+                sample -> Stream.of(
+                        MultiGauge.Row.of(Tags.empty(), sample.credentials().getRemainingSeconds())));
         addSeries(
                 "cluster.check",
                 "1 for each failing health check.",

@@ -41,14 +41,16 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
     private static final String STALLED = "stalled";
     private static final String UNREACHABLE = "unreachable";
 
-    /** Asks every member for its status. */
     static LedgerView collectView(AdminContext context) {
-        MemberStatus own = context.member().getStatus();
-        List<MemberStatus> statuses = context.client()
-                .collectStatuses(own.voterSet().listAllVoters().stream()
+        return createView(context.member().getStatus(), collectStatuses(context), context.usesTls());
+    }
+
+    /** Asks every member for its status. */
+    static List<MemberStatus> collectStatuses(AdminContext context) {
+        return context.client()
+                .collectStatuses(context.member().getStatus().voterSet().listAllVoters().stream()
                         .map(Voter::address)
                         .toList());
-        return createView(own, statuses, context.usesTls());
     }
 
     static LedgerView createView(MemberStatus own, List<MemberStatus> statuses, boolean usesTls) {

@@ -67,8 +67,10 @@ final class Queries {
     }
 
     ObjectNode describeCluster(HttpExchange exchange) throws IOException {
-        List<HealthCheck> memberChecks =
-                new ArrayList<>(LedgerView.collectView(context).listHealthChecks());
+        List<MemberStatus> members = LedgerView.collectStatuses(context);
+        LedgerView ledger = LedgerView.createView(context.member().getStatus(), members, context.usesTls());
+        List<HealthCheck> memberChecks = new ArrayList<>(ledger.listHealthChecks());
+        memberChecks.addAll(CredentialReport.collectReport(context, members).listHealthChecks());
         String obstacle = context.member().findObstacle();
         if (obstacle != null) {
             String advice = "Start and reconnect all ledger members and storage nodes.";

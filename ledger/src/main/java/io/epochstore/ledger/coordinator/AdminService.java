@@ -1,6 +1,11 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.CredentialStatus;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Settings;
@@ -210,6 +215,21 @@ final class AdminService implements LedgerAdmin {
     @Override
     public void listNodes(Consumer<List<NodeView>> callback) {
         buildView(StatusReport::listNodes, callback);
+    }
+
+    @Override
+    public Map<String, CredentialStatus> collectCredentialStatuses() {
+        Map<String, CredentialStatus> statuses = new TreeMap<>();
+        for (NodeInfo node : ledger.getMap().nodes()) {
+            if (node.state() != NodeState.RETIRED && node.health() == NodeHealth.UP) {
+                LedgerRequest.Heartbeat heartbeat =
+                        heartbeats.observeNode(node.id()).lastHeartbeat();
+                if (heartbeat != null && heartbeat.credentials() != null) {
+                    statuses.put(node.name(), heartbeat.credentials());
+                }
+            }
+        }
+        return statuses;
     }
 
     @Override

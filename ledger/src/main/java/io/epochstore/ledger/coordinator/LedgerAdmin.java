@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.state.LedgerState;
@@ -47,6 +48,9 @@ public interface LedgerAdmin {
     void describeCluster(Consumer<ClusterView> callback);
 
     void listNodes(Consumer<List<NodeView>> callback);
+
+    /** Returns what the running nodes report about their credentials, by name. Empty without TLS. */
+    Map<String, CredentialStatus> collectCredentialStatuses();
 
     /** Lists the active and the recent operations, newest first. */
     void listOperations(Consumer<List<OperationView>> callback);

@@ -1,5 +1,7 @@
 package io.epochstore.ledger.process;
 
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.process.ResourceStack;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
@@ -21,6 +23,7 @@ import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.net.ListenPolicy;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.RpcServer;
+import io.epochstore.net.ServerConfig;
 import io.epochstore.net.security.Authorizer;
 import io.epochstore.net.security.Credentials;
 import java.io.IOException;
@@ -45,6 +48,7 @@ public final class LedgerProcess implements AutoCloseable {
 
     private final CompletableFuture<Optional<String>> termination = new CompletableFuture<>();
     private final ResourceStack resources;
+    private final @Nullable Credentials credentials;
     private final NettyEventLoop coordinatorLoop;
     private final RaftMember member;
     private final Coordinator coordinator;
@@ -53,7 +57,7 @@ public final class LedgerProcess implements AutoCloseable {
     private LedgerProcess(LedgerConfig config, ResourceStack resources) throws IOException {
         this.resources = resources;
         Authorizer authorizer = config.getAuthorizer();
-        Credentials credentials = config.credentials();
+        credentials = config.credentials();
         MemberAddress address = config.address();
         InetSocketAddress adminAddress = ListenPolicy.resolveAddress(
                 config.listenHost(), address.adminPort(), credentials, config.isInsecureAllowed());
@@ -85,14 +89,14 @@ public final class LedgerProcess implements AutoCloseable {
         coordinatorLoop.execute(coordinator::start);
         resources.addResource(RpcServer.start(
                 raftLoop, config.createServerConfig(address.raftPort()), member.createCallHandler(raftLoop)));
-        resources.addResource(
-                RpcServer.start(coordinatorLoop, config.createServerConfig(address.rpcPort()), (request, responder) -> {
-                    nodeReports.observeRequest(request);
-                    coordinator.handleRequest(request, responder);
-                }));
+        ServerConfig rpcConfig = config.createServerConfig(address.rpcPort()).withNodeNames(this::findNodeName);
+        resources.addResource(RpcServer.start(coordinatorLoop, rpcConfig, (request, responder) -> {
+            nodeReports.observeRequest(request);
+            coordinator.handleRequest(request, responder);
+        }));
         resources.addResource(new HttpServer(
                 adminAddress,
-                credentials == null ? null : credentials.getHttpsContext(),
+                credentials == null ? null : credentials::getHttpsContext,
                 HttpLimits.DEFAULTS,
                 List.of(new HttpServer.Worker(adminLoop.getNettyLoop(), adminApi.getRouter()))));
         member.start();
@@ -174,6 +178,11 @@ public final class LedgerProcess implements AutoCloseable {
         resources.closeResources();
     }
 
+    private @Nullable String findNodeName(int nodeId) {
+        NodeInfo node = coordinator.getAdmin().getState().map().findNode(nodeId);
+        return node == null ? null : node.name();
+    }
+
     private void reportCrash(Throwable failure) {
         if (termination.complete(Optional.of("internal error: " + failure))) {
             LOG.error("uncaught exception on an event loop", failure);
@@ -189,6 +198,11 @@ public final class LedgerProcess implements AutoCloseable {
         @Override
         public byte[] handleForwardedRequest(byte[] request) {
             return adminApi.handleForwardedRequest(request);
+        }
+
+        @Override
+        public @Nullable CredentialStatus findCredentialStatus() {
+            return credentials == null ? null : credentials.getStatus();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -52,6 +53,10 @@ public final class RaftMember implements Closeable {
 
         /** Serves a request that another member has passed to {@link #forwardRequest}. May block. */
         byte[] handleForwardedRequest(byte[] request);
+
+        /** Returns null without TLS. */
+        @Nullable
+        CredentialStatus findCredentialStatus();
 
         /** The member cannot continue. {@code cause} is null if it was removed from the ledger. */
         void terminate(@Nullable String cause);
@@ -152,7 +157,8 @@ public final class RaftMember implements Closeable {
                 supervisor.getEarlierAppliedIndex(),
                 replica.isLeader(),
                 leader == null ? null : leader.name(),
-                log.isCaughtUp());
+                log.isCaughtUp(),
+                host.findCredentialStatus());
     }
 
     /** Returns why the member cannot serve fresh state now, or null if it probably can. */

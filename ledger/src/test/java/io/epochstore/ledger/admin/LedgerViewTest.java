@@ -44,6 +44,7 @@ class LedgerViewTest {
                 earlierAppliedIndex,
                 index == 0,
                 "a",
-                true);
+                true,
+                null);
     }
 }

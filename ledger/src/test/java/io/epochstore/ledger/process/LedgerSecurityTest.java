@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
+import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -16,18 +17,13 @@ import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
-import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -39,15 +35,17 @@ class LedgerSecurityTest {
     void runsOverTlsAndAdmitsOnlyPeersToTheRaftPort(@TempDir Path directory) throws Exception {
         CredentialsDirectory secrets = new CredentialsDirectory(directory.resolve("credentials"));
         secrets.createTokens();
-        secrets.createCertificates(List.of("127.0.0.1"));
-        try (Credentials credentials = Credentials.load(secrets.getServerDirectory());
+        secrets.createAuthority(List.of());
+        Path memberDirectory = secrets.issueCertificate(
+                "members", true, List.of("ledger-*"), List.of("127.0.0.1"), CredentialsDirectory.DEFAULT_VALIDITY);
+        try (Credentials credentials = Credentials.load(memberDirectory, "ledger-1", true);
                 TestLedger ledger = new TestLedger(directory, credentials);
                 NettyEventLoop loop = new NettyEventLoop("caller", Throwable::printStackTrace)) {
             ledger.formatFounders();
             ledger.startMembers(1, 2, 3);
             MemberAddress member = ledger.getAddress(1);
             List<URI> urls = List.of(URI.create(member.formatAdminUrl(true)));
-            SSLContext trust = createTrustContext(secrets.getCaFile());
+            SSLContext trust = TrustedCertificates.createAdminSslContext(secrets.getCaFile());
 
             try (AdminClient admin = new AdminClient(urls, secrets.readToken(Role.ADMIN), trust);
                     AdminClient reader = new AdminClient(urls, secrets.readToken(Role.ADMIN_READ), trust);
@@ -83,19 +81,5 @@ class LedgerSecurityTest {
         assertThatThrownBy(request::run)
                 .isInstanceOfSatisfying(
                         AdminException.class, e -> assertThat(e.getCode()).isEqualTo("FORBIDDEN"));
-    }
-
-    private static SSLContext createTrustContext(Path caFile) throws Exception {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null, null);
-        try (InputStream input = Files.newInputStream(caFile)) {
-            store.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
-        }
-        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        factory.init(store);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, factory.getTrustManagers(), null);
-        return context;
     }
 }

@@ -1,47 +1,77 @@
 package io.epochstore.net.security;
 
+import io.epochstore.core.process.MachineIdentity;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
 
-/** What the requesting end of a TLS connection trusts, and how it authenticates: with a token or a certificate. */
+/** What the requesting end of a TLS connection trusts, and how it authenticates: with a token or a certificate. Thread-safe. */
 public final class ClientCredentials {
-    static final String TLS_VERSION = "TLSv1.3";
+    private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final SslContext sslContext;
-    private final String token;
+    private final Supplier<SslContext> context;
+    private final Runnable reloader;
+    private final Predicate<MachineIdentity> isRevoked;
+    private final String rpcToken;
 
-    ClientCredentials(SslContext sslContext, String token) {
-        this.sslContext = sslContext;
-        this.token = token;
+    ClientCredentials(
+            Supplier<SslContext> context, Runnable reloader, Predicate<MachineIdentity> isRevoked, String rpcToken) {
+        this.context = context;
+        this.reloader = reloader;
+        this.isRevoked = isRevoked;
+        this.rpcToken = rpcToken;
     }
 
     /**
-     * Returns credentials that trust the cluster CA in the PEM file {@code caFile} and present {@code token}, without
-     * surrounding white space such as the line break of a token file.
+     * Returns credentials that trust the cluster CA in the PEM file {@code caFile} and authenticate with {@code token},
+     * without surrounding white space such as the line break of a token file. They need no thread: a new connection
+     * reads the file again, at most once a second.
      */
     public static ClientCredentials load(Path caFile, String token) throws IOException {
-        return new ClientCredentials(createContextBuilder(caFile).build(), token.strip());
+        WatchedFiles<SslContext> context = new WatchedFiles<>(
+                files -> TlsContexts.createRpcClientContext(
+                        null, null, files.getFirst().parseCertificates()),
+                caFile);
+        AtomicLong lastReloadNanos = new AtomicLong(System.nanoTime());
+        Runnable reloader = () -> {
+            long nowNanos = System.nanoTime();
+            long lastNanos = lastReloadNanos.get();
+            if (nowNanos - lastNanos >= MIN_RELOAD_INTERVAL_NANOS
+                    && lastReloadNanos.compareAndSet(lastNanos, nowNanos)) {
+                context.reloadFiles(false);
+            }
+        };
+        return new ClientCredentials(
+                context::getValue, reloader, _ -> false, TokenAuthorizer.deriveRpcToken(token.strip()));
+    }
+
+    /** Returns the context for a new connection. */
+    public SslContext getSslContext() {
+        reloader.run();
+        return context.get();
+    }
+
+    /** Returns what the RPC handshake presents instead of the token itself. It is empty for a peer. */
+    public String getToken() {
+        return rpcToken;
     }
 
     /**
-     * The CA signs only the cluster's own servers, and the RPC handshake checks the target's name. Host names are
-     * therefore not checked, and a node can change its address without a new certificate.
+     * Returns the server of a connection whose TLS handshake is complete.
+     *
+     * @param sslContext the result of {@link #getSslContext} that the connection uses
+     * @param targetName the process that the connection is meant for; empty for any
      */
-    static SslContextBuilder createContextBuilder(Path caFile) {
-        return SslContextBuilder.forClient()
-                .protocols(TLS_VERSION)
-                .trustManager(caFile.toFile())
-                .endpointIdentificationAlgorithm(null);
-    }
-
-    public SslContext getSslContext() {
-        return sslContext;
-    }
-
-    /** Returns the token, which is empty for a peer. */
-    public String getToken() {
-        return token;
+    public ServerSession identifyServer(SSLSession session, SslContext sslContext, String targetName) {
+        return new ServerSession(
+                PeerCertificate.findCertificate(session),
+                targetName,
+                isRevoked,
+                () -> !context.get().equals(sslContext));
     }
 }

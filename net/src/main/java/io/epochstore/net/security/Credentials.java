@@ -1,80 +1,114 @@
 package io.epochstore.net.security;
 
-import io.netty.handler.ssl.ClientAuth;
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.CredentialStatus;
+import io.epochstore.core.process.MachineIdentity;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
-import java.util.regex.Matcher;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The secrets of a storage node or ledger member, loaded from one directory. Thread-safe. */
+/**
+ * The credentials of a storage node or ledger member, from one directory. A change of its files takes effect within about
+ * a second, so callers ask for a context or key whenever they need one. Thread-safe.
+ */
 public final class Credentials implements AutoCloseable {
-    /** The certificate of the cluster's own CA, in PEM. Whoever has a certificate that it signed is a peer. */
+    /** The certificates of the cluster's CA, in PEM: two during a rotation. */
     public static final String CA_FILE = "ca.pem";
 
-    /** The process's certificate chain, in PEM, valid for both server and client authentication. */
+    /** The machine's certificate, in PEM, with a {@link MachineIdentity}. */
     public static final String CERTIFICATE_FILE = "server.pem";
 
     /** The certificate's private key, in unencrypted PKCS #8 PEM. */
     public static final String PRIVATE_KEY_FILE = "server-key.pem";
 
-    /** At least 32 random bytes in hexadecimal, the same for the whole cluster. */
+    /** One gossip key per line, of at least 32 bytes in hexadecimal. The first signs, and all are accepted. */
     public static final String DATAGRAM_KEY_FILE = "datagram.key";
 
     /** The file of {@link TokenAuthorizer}. */
     public static final String TOKEN_FILE = "tokens";
 
-    private static final Pattern DATAGRAM_KEY = Pattern.compile("\uFEFF?\\s*((?:\\p{XDigit}{2}){32,})\\s*");
+    /** One revoked machine ID per line, optionally followed by a remark. */
+    public static final String REVOCATION_FILE = "revoked";
 
-    private final SslContext rpcContext;
-    private final SslContext httpsContext;
+    static final String CONVERSION_ADVICE =
+            "if it is from release 0.1.0, run `epochstore credentials convert` on the directory that `credentials create` wrote";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+    private static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
+    private static final Duration WARNING_INTERVAL = Duration.ofHours(24);
+    private static final Pattern DATAGRAM_KEY = Pattern.compile("(?:\\p{XDigit}{2}){32,}");
+    private static final Pattern REVOCATION =
+            Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})(\\s.*)?");
+
+    // These reload independently, so that a bad certificate cannot delay a revocation.
+    private final WatchedFiles<TokenAuthorizer> tokens;
+    private final WatchedFiles<MachineCertificate> certificate;
+    private final WatchedFiles<List<SecretKey>> datagramKeys;
+    private final WatchedFiles<Set<UUID>> revokedMachineIds;
+    private final List<WatchedFiles<?>> allFiles;
+
     private final ClientCredentials peerCredentials;
-    private final SecretKey datagramKey;
-    private final TokenAuthorizer authorizer;
+    private volatile CredentialStatus status;
+    private volatile boolean isClosed;
+    private Instant nextWarningTime = Instant.MIN;
 
-    private Credentials(Path directory) throws IOException {
-        Path caFile = requireFile(directory, CA_FILE);
-        File certificate = requireFile(directory, CERTIFICATE_FILE).toFile();
-        File privateKey = requireFile(directory, PRIVATE_KEY_FILE).toFile();
-        rpcContext = SslContextBuilder.forServer(certificate, privateKey)
-                .protocols(ClientCredentials.TLS_VERSION)
-                .trustManager(caFile.toFile())
-                .clientAuth(ClientAuth.OPTIONAL)
-                .build();
-        httpsContext = SslContextBuilder.forServer(certificate, privateKey).build();
-        peerCredentials = new ClientCredentials(
-                ClientCredentials.createContextBuilder(caFile)
-                        .keyManager(certificate, privateKey)
-                        .build(),
-                "");
-        datagramKey = readDatagramKey(requireFile(directory, DATAGRAM_KEY_FILE));
-        authorizer = TokenAuthorizer.watchFile(requireFile(directory, TOKEN_FILE));
+    private Credentials(Path directory, String processName, boolean isMember) throws IOException {
+        certificate = new WatchedFiles<>(
+                files -> new MachineCertificate(files.get(0), files.get(1), files.get(2), processName, isMember),
+                directory.resolve(CA_FILE),
+                directory.resolve(CERTIFICATE_FILE),
+                directory.resolve(PRIVATE_KEY_FILE));
+        tokens =
+                new WatchedFiles<>(files -> TokenAuthorizer.parseFile(files.getFirst()), directory.resolve(TOKEN_FILE));
+        datagramKeys =
+                new WatchedFiles<>(files -> parseDatagramKeys(files.getFirst()), directory.resolve(DATAGRAM_KEY_FILE));
+        revokedMachineIds =
+                new WatchedFiles<>(files -> parseRevocations(files.getFirst()), directory.resolve(REVOCATION_FILE));
+        allFiles = List.of(revokedMachineIds, tokens, datagramKeys, certificate);
+        peerCredentials =
+                new ClientCredentials(() -> certificate.getValue().clientContext, () -> {}, this::isRevoked, "");
+        status = computeStatus();
     }
 
     /**
-     * Loads the five files of {@code directory}.
+     * Loads {@code directory}, and reloads it until {@link #close}.
      *
-     * @throws IllegalArgumentException if one is malformed
+     * @param isMember whether the process is a ledger member, as opposed to a storage node
+     * @throws IllegalArgumentException if a file is malformed, or the certificate does not permit that process
      */
-    public static Credentials load(Path directory) throws IOException {
-        return new Credentials(directory);
+    public static Credentials load(Path directory, String processName, boolean isMember) throws IOException {
+        Credentials credentials = new Credentials(directory, processName, isMember);
+        if (credentials.isRevoked(credentials.certificate.getValue().identity)) {
+            throw new IllegalArgumentException("%s is revoked; get a new one from `epochstore credentials issue`"
+                    .formatted(directory.resolve(CERTIFICATE_FILE)));
+        }
+        Thread.ofVirtual().name("credentials-" + processName).start(credentials::reloadUntilClosed);
+        return credentials;
     }
 
-    /** Returns the context of the RPC port, which verifies a client certificate if there is one. */
+    /** Returns the context for a new connection to an RPC port. */
     public SslContext getRpcContext() {
-        return rpcContext;
+        return certificate.getValue().rpcContext;
     }
 
-    /** Returns the context of an HTTP port, which asks for no client certificate. */
+    /** Returns the context for a new connection to an HTTP port, which asks for no client certificate. */
     public SslContext getHttpsContext() {
-        return httpsContext;
+        return certificate.getValue().httpsContext;
     }
 
     /** Returns the credentials with which this process connects to its peers. */
@@ -82,33 +116,101 @@ public final class Credentials implements AutoCloseable {
         return peerCredentials;
     }
 
-    public SecretKey getDatagramKey() {
-        return datagramKey;
+    /** Returns the accepted gossip keys, of which the first signs. The list is the same object until they change. */
+    public List<SecretKey> getDatagramKeys() {
+        return datagramKeys.getValue();
     }
 
     public Authorizer getAuthorizer() {
-        return authorizer;
+        return token -> getTokens().getRoles(token);
     }
 
-    /** Stops reloading the token file. */
+    public CredentialStatus getStatus() {
+        return status;
+    }
+
+    /** Stops reloading the files. */
     @Override
     public void close() {
-        authorizer.close();
+        isClosed = true;
     }
 
-    private static Path requireFile(Path directory, String name) throws NoSuchFileException {
-        Path file = directory.resolve(name);
-        if (!Files.isReadable(file)) {
-            throw new NoSuchFileException(file.toString(), null, "the credentials file is missing or not readable");
-        }
-        return file;
+    TokenAuthorizer getTokens() {
+        return tokens.getValue();
     }
 
-    private static SecretKey readDatagramKey(Path file) throws IOException {
-        Matcher key = DATAGRAM_KEY.matcher(Files.readString(file));
-        if (!key.matches()) {
-            throw new IllegalArgumentException("%s does not hold at least 32 bytes in hexadecimal".formatted(file));
+    boolean isRevoked(MachineIdentity identity) {
+        return revokedMachineIds.getValue().contains(identity.machineId());
+    }
+
+    /** Whether a certificate that a handshake has verified has neither expired nor lost its CA since. */
+    boolean isStillTrusted(X509Certificate peerCertificate) {
+        return Instant.now().isBefore(peerCertificate.getNotAfter().toInstant())
+                && certificate.getValue().authorities.stream()
+                        .map(X509Certificate::getSubjectX500Principal)
+                        .anyMatch(peerCertificate.getIssuerX500Principal()::equals);
+    }
+
+    private void reloadUntilClosed() {
+        try {
+            Thread.sleep(RELOAD_INTERVAL);
+            while (!isClosed) {
+                allFiles.forEach(files -> files.reloadFiles(true));
+                status = computeStatus();
+                warnOfExpiry();
+                Thread.sleep(RELOAD_INTERVAL);
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("stopped reloading the credentials", e);
         }
-        return new SecretKeySpec(HexFormat.of().parseHex(key.group(1)), "HmacSHA256");
+    }
+
+    private void warnOfExpiry() {
+        Instant now = Instant.now();
+        if (now.isAfter(nextWarningTime) && status.expiresWithin(CredentialStatus.WARNING_PERIOD, now.toEpochMilli())) {
+            nextWarningTime = now.plus(WARNING_INTERVAL);
+            LOG.warn(
+                    "the certificate of {} or its CA expires at {}; see `epochstore credentials list`",
+                    certificate.getValue().identity.describeProcesses(),
+                    certificate.getValue().expiryTime);
+        }
+    }
+
+    /** The fingerprint covers parsed values, so line endings, comments and the order of unordered entries do not count. */
+    private CredentialStatus computeStatus() {
+        MachineCertificate machine = certificate.getValue();
+        List<Object> sharedValues = List.of(
+                machine.authorities.stream()
+                        .map(authority -> authority.getSubjectX500Principal().getName())
+                        .sorted()
+                        .toList(),
+                machine.issuer.getSubjectX500Principal().getName(),
+                getTokens().formatEntries(),
+                getDatagramKeys().stream()
+                        .map(key -> HexFormat.of().formatHex(key.getEncoded()))
+                        .toList(),
+                new TreeSet<>(revokedMachineIds.getValue()));
+        Digest digest = Digest.compute(sharedValues.toString().getBytes(StandardCharsets.UTF_8));
+        return new CredentialStatus(
+                machine.expiryTime.toEpochMilli(),
+                HexFormat.fromHexDigitsToLong(digest.toString(), 0, 15),
+                allFiles.stream().anyMatch(WatchedFiles::hasError));
+    }
+
+    /** Returns the keys of a {@link #DATAGRAM_KEY_FILE}, or throws {@link IllegalArgumentException}. */
+    public static List<SecretKey> parseDatagramKeys(CredentialFile file) {
+        List<SecretKey> keys = file.parseLines(DATAGRAM_KEY, "a key of at least 32 bytes in hexadecimal").stream()
+                .<SecretKey>map(line -> new SecretKeySpec(HexFormat.of().parseHex(line.group()), "HmacSHA256"))
+                .toList();
+        if (keys.isEmpty()) {
+            throw new IllegalArgumentException("%s has no key".formatted(file));
+        }
+        return keys;
+    }
+
+    private static Set<UUID> parseRevocations(CredentialFile file) {
+        return file.parseLines(REVOCATION, "the UUID of a machine").stream()
+                .map(line -> UUID.fromString(line.group(1)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -15,7 +15,9 @@ public enum Role {
     /** Does everything that a token can permit. */
     ADMIN,
     /** A storage node or ledger member. Only a certificate grants this role. */
-    PEER;
+    PEER,
+    /** A ledger member. Only a member's certificate grants this role. */
+    MEMBER;
 
     /** Returns the name in a token file, such as {@code admin-read}. */
     public String getKey() {
@@ -29,6 +31,7 @@ public enum Role {
             case WRITE -> EnumSet.of(READ, WRITE);
             case ADMIN -> EnumSet.of(READ, WRITE, ADMIN_READ, ADMIN);
             case PEER -> EnumSet.of(READ, WRITE, PEER);
+            case MEMBER -> EnumSet.of(READ, WRITE, PEER, MEMBER);
         };
     }
 }

@@ -1,128 +1,86 @@
 package io.epochstore.net.security;
 
 import io.epochstore.core.Digest;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The valid tokens and their roles. A token file has one {@code ROLE TOKEN} pair per line, and {@code #} starts a comment
- * line. A role may have several tokens, so a rotation adds the new token, updates the clients and removes the old one.
+ * The hashes of the valid tokens, and their roles. Immutable. A token file has one {@code ROLE sha256:HASH} pair per line.
+ *
+ * <p>A token is hashed twice. The first hash is the RPC token, which a native client presents, and the second is stored.
+ * A storage node therefore learns nothing that an HTTP port accepts, from its files or from a native client.
  */
-public final class TokenAuthorizer implements Authorizer, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(TokenAuthorizer.class);
-    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
-    private static final Pattern ENTRY = Pattern.compile("(\\S+)\\s+(\\S+)");
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+public final class TokenAuthorizer implements Authorizer {
+    /** The start of the second word of a line. */
+    public static final String HASH_PREFIX = "sha256:";
 
-    /** Keyed by the token's SHA-256, so that the time of a lookup reveals nothing about a valid token. */
-    private volatile Map<Digest, Set<Role>> rolesByTokenHash;
+    private static final Pattern ENTRY =
+            Pattern.compile("(?i)(read|write|admin-read|admin)\\s+" + HASH_PREFIX + "(\\p{XDigit}{64})");
 
-    private volatile boolean isClosed;
+    private final Map<Digest, Set<Role>> rolesByHash;
 
-    private TokenAuthorizer(Map<Digest, Set<Role>> rolesByTokenHash) {
-        this.rolesByTokenHash = rolesByTokenHash;
+    private TokenAuthorizer(Map<Digest, Set<Role>> rolesByHash) {
+        this.rolesByHash = rolesByHash;
     }
 
     public static TokenAuthorizer createForToken(Role role, String token) {
-        return new TokenAuthorizer(parseTokens(role.getKey() + " " + token, "the token"));
+        if (!token.matches("\\S+")) {
+            throw new IllegalArgumentException(
+                    "the token of role=%s is empty or contains white space".formatted(role.getKey()));
+        }
+        return new TokenAuthorizer(Map.of(hashText(deriveRpcToken(token)), role.getImpliedRoles()));
     }
 
-    /**
-     * Loads {@code file}, and reloads it every second until {@link #close}. While the file is unreadable or malformed, the
-     * tokens loaded last stay valid.
-     *
-     * @throws IllegalArgumentException if the file is malformed now
-     */
-    public static TokenAuthorizer watchFile(Path file) throws IOException {
-        TokenAuthorizer authorizer = new TokenAuthorizer(readTokens(file));
-        Thread.ofVirtual().name("token-reloader").start(() -> authorizer.reloadUntilClosed(file));
-        return authorizer;
+    /** Parses a token file, or throws {@link IllegalArgumentException}. */
+    public static TokenAuthorizer parseFile(CredentialFile file) {
+        Map<Digest, Set<Role>> rolesByHash = new TreeMap<>();
+        String expectedContent =
+                "'ROLE sha256:HASH' with a role of read, write, admin-read or admin; " + Credentials.CONVERSION_ADVICE;
+        for (MatchResult entry : file.parseLines(ENTRY, expectedContent)) {
+            Role role = Role.valueOf(entry.group(1).toUpperCase(Locale.ROOT).replace('-', '_'));
+            rolesByHash
+                    .computeIfAbsent(Digest.parse(entry.group(2)), _ -> EnumSet.noneOf(Role.class))
+                    .addAll(role.getImpliedRoles());
+        }
+        if (rolesByHash.isEmpty()) {
+            // An editor that truncates the file before it writes must not disconnect every client.
+            throw new IllegalArgumentException("%s has no token".formatted(file));
+        }
+        rolesByHash.replaceAll((_, roles) -> Collections.unmodifiableSet(roles));
+        return new TokenAuthorizer(rolesByHash);
+    }
+
+    /** Returns the second word of the line that makes {@code token} valid. */
+    public static String formatHash(String token) {
+        return HASH_PREFIX + hashText(deriveRpcToken(token));
     }
 
     @Override
     public Set<Role> getRoles(String token) {
-        return rolesByTokenHash.getOrDefault(hashToken(token), Set.of());
+        return getRpcRoles(deriveRpcToken(token));
     }
 
-    @Override
-    public void close() {
-        isClosed = true;
+    static String deriveRpcToken(String token) {
+        return hashText(token).toString();
     }
 
-    private void reloadUntilClosed(Path file) {
-        boolean hasLoggedError = false;
-        while (!isClosed) {
-            try {
-                Thread.sleep(RELOAD_INTERVAL);
-                rolesByTokenHash = readTokens(file);
-                hasLoggedError = false;
-            } catch (IOException | IllegalArgumentException e) {
-                if (!hasLoggedError && !isClosed) {
-                    LOG.error("cannot reload file={}, so the previous tokens stay valid: {}", file, e.toString());
-                }
-                hasLoggedError = true;
-            } catch (InterruptedException e) {
-                return;
-            }
-        }
+    Set<Role> getRpcRoles(String rpcToken) {
+        return rolesByHash.getOrDefault(hashText(rpcToken), Set.of());
     }
 
-    private static Map<Digest, Set<Role>> readTokens(Path file) throws IOException {
-        Map<Digest, Set<Role>> tokens =
-                parseTokens(Files.readString(file).replace(BYTE_ORDER_MARK, ""), file.toString());
-        if (tokens.isEmpty()) {
-            // An editor that truncates the file before it writes must not disconnect every client.
-            throw new IllegalArgumentException("%s has no token".formatted(file));
-        }
-        return tokens;
+    /** Returns a text that is equal for files with the same hashes and roles. */
+    String formatEntries() {
+        return rolesByHash.toString();
     }
 
-    private static Map<Digest, Set<Role>> parseTokens(String text, String sourceName) {
-        Map<Digest, Set<Role>> tokens = new HashMap<>();
-        List<String> lines = text.lines().map(String::strip).toList();
-        for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index);
-            if (line.isEmpty() || line.startsWith("#")) {
-                continue;
-            }
-            Matcher entry = ENTRY.matcher(line);
-            Role role = entry.matches() ? findTokenRole(entry.group(1)) : null;
-            if (role == null) {
-                // The line is not quoted, since it may hold a secret.
-                throw new IllegalArgumentException(
-                        "line %d of %s is not 'ROLE TOKEN' with a role of read, write, admin-read or admin"
-                                .formatted(index + 1, sourceName));
-            }
-            tokens.computeIfAbsent(hashToken(entry.group(2)), _ -> EnumSet.noneOf(Role.class))
-                    .addAll(role.getImpliedRoles());
-        }
-        tokens.replaceAll((_, roles) -> Collections.unmodifiableSet(roles));
-        return tokens;
-    }
-
-    private static @Nullable Role findTokenRole(String key) {
-        return Arrays.stream(Role.values())
-                .filter(role -> role != Role.PEER && role.getKey().equalsIgnoreCase(key))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private static Digest hashToken(String token) {
-        return Digest.compute(token.getBytes(StandardCharsets.UTF_8));
+    private static Digest hashText(String text) {
+        return Digest.compute(text.getBytes(StandardCharsets.UTF_8));
     }
 }

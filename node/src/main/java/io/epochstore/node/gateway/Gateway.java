@@ -71,10 +71,7 @@ public final class Gateway implements AutoCloseable {
                 workers.add(new HttpServer.Worker(shard.loop().getNettyLoop(), createRouter(shard, budgetBytes)));
             }
             server = new HttpServer(
-                    config.listenAddress(),
-                    credentials == null ? null : credentials.getHttpsContext(),
-                    limits,
-                    workers);
+                    config.listenAddress(), credentials == null ? null : credentials::getHttpsContext, limits, workers);
         } catch (RuntimeException e) {
             closeLoops();
             throw e;

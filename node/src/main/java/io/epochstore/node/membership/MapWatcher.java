@@ -8,11 +8,15 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the node's map current.  A long poll on a random ledger member delivers each epoch, so the members share the
- * cost of sending it. If the node hears of an epoch that the poll has not delivered, it also asks other members and peers.
+ * cost of sending it. If the node hears of an epoch that the poll has not delivered, it also asks other members.
+ *
+ * <p>It asks peers only while the ledger's majority is unreachable. A map is not signed, so a stolen node could otherwise
+ * give it any map.
  */
 public final class MapWatcher {
     private static final int POLL_WAIT_MILLIS = 5000;
@@ -28,6 +32,7 @@ public final class MapWatcher {
     private final NodeContext context;
     private final LedgerDirectory directory;
 
+    private BooleanSupplier isMajorityUnreachable = () -> false;
     private @Nullable Endpoint pollTarget;
 
     /** Only the newest poll starts another one. */
@@ -42,7 +47,8 @@ public final class MapWatcher {
         this.directory = directory;
     }
 
-    public void start() {
+    public void start(BooleanSupplier newIsMajorityUnreachable) {
+        isMajorityUnreachable = newIsMajorityUnreachable;
         context.view().setLagHandler(epoch -> observeEpoch(epoch, null));
         sendPoll(pickRandom(directory.listMembersAndSeeds()));
     }
@@ -127,11 +133,12 @@ public final class MapWatcher {
     private Endpoint pickSource(int attempt) {
         Endpoint source = expectedEpochSource;
         expectedEpochSource = null;
-        if (source != null) {
+        boolean mayAskPeers = isMajorityUnreachable.getAsBoolean();
+        if (source != null && (mayAskPeers || directory.listMembersAndSeeds().contains(source))) {
             return source;
         }
         ClusterMap map = context.view().findMap();
-        return attempt % 2 == 0 || map == null || map.nodes().isEmpty()
+        return !mayAskPeers || attempt % 2 == 0 || map == null || map.nodes().isEmpty()
                 ? pickRandom(directory.listMembers())
                 : pickRandom(map.nodes()).endpoint();
     }

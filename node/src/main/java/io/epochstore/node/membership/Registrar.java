@@ -39,7 +39,7 @@ public final class Registrar {
     private final LedgerDirectory directory;
     private final MajorityCheck majorityCheck;
     private final LongConsumer retirementHandler;
-    private final Consumer<String> fatalErrorHandler;
+    private final Consumer<StopCause> fatalErrorHandler;
 
     /** The start ID that awaits a reply, or null. */
     private @Nullable UUID startId;
@@ -57,7 +57,7 @@ public final class Registrar {
             LedgerDirectory directory,
             MajorityCheck majorityCheck,
             LongConsumer retirementHandler,
-            Consumer<String> fatalErrorHandler) {
+            Consumer<StopCause> fatalErrorHandler) {
         this.context = context;
         this.config = config;
         this.directory = directory;
@@ -170,8 +170,9 @@ public final class Registrar {
         boolean wasStable = context.loop().readNanos() - servingStartNanos >= STABLE_REGISTRATION_NANOS;
         supersessionCount = wasStable ? 1 : supersessionCount + 1;
         if (supersessionCount == MAX_SUPERSESSIONS) {
-            fatalErrorHandler.accept("another process has registered with name=%s %d times in a row; run only one"
-                    .formatted(config.profile().endpoint().name(), supersessionCount));
+            String message = "another process has registered with name=%s %d times in a row; run only one"
+                    .formatted(config.profile().endpoint().name(), supersessionCount);
+            fatalErrorHandler.accept(new StopCause(StopCause.Kind.PERMANENT_FAILURE, message));
         } else {
             LOG.warn("epoch={} does not name this process's incarnation; registering again", map.epoch());
             context.loop().schedule(REREGISTER_DELAY_NANOS, this::beginRegistration);
@@ -192,7 +193,10 @@ public final class Registrar {
             }
             if (isRejectedByAll || failure.code() == ErrorCode.REGISTRATION_REFUSED) {
                 startId = null;
-                fatalErrorHandler.accept("the ledger refused the registration: " + failure.message());
+                // A rejected connection may be the members' fault, which ends without a change to this node.
+                StopCause.Kind kind = isRejectedByAll ? StopCause.Kind.FAILURE : StopCause.Kind.PERMANENT_FAILURE;
+                fatalErrorHandler.accept(
+                        new StopCause(kind, "the ledger refused the registration: " + failure.message()));
                 return;
             }
         }

@@ -3,6 +3,7 @@ package io.epochstore.node.process;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.process.ResourceStack;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.ListenPolicy;
 import io.epochstore.net.NettyDatagramTransport;
 import io.epochstore.net.NettyEventLoop;
@@ -13,6 +14,7 @@ import io.epochstore.net.security.Credentials;
 import io.epochstore.node.gateway.Gateway;
 import io.epochstore.node.gateway.GatewayConfig;
 import io.epochstore.node.membership.NodeConfig;
+import io.epochstore.node.membership.StopCause;
 import io.epochstore.store.LocalStore;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
@@ -42,7 +44,7 @@ public final class NodeProcess implements AutoCloseable {
     private final ResourceStack resources;
 
     private final CountDownLatch termination = new CountDownLatch(1);
-    private final AtomicReference<@Nullable String> fatalError = new AtomicReference<>();
+    private final AtomicReference<@Nullable StopCause> fatalError = new AtomicReference<>();
     private @Nullable NodeProfile profile;
 
     private NodeProcess(NodeProcessConfig config, int jvmNodeCount) {
@@ -80,7 +82,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     /** Blocks until the node has stopped. Returns the fatal error, or nothing after {@link #close}. */
-    public Optional<String> awaitTermination() throws InterruptedException {
+    public Optional<StopCause> awaitTermination() throws InterruptedException {
         termination.await();
         return Optional.ofNullable(fatalError.get());
     }
@@ -108,8 +110,8 @@ public final class NodeProcess implements AutoCloseable {
             store.getStore().enableFileRanges();
         }
         ReplicaHost replica = new ReplicaHost(loop, store.getStore());
-        RpcServer rpcServer =
-                resources.addResource(RpcServer.start(loop, createServerConfig(config.rpcPort()), replica));
+        RpcServer rpcServer = resources.addResource(RpcServer.start(
+                loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), replica));
         var datagrams =
                 resources.addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));
         Endpoint endpoint = new Endpoint(config.name(), config.advertisedHost(), rpcServer.getPort());
@@ -128,7 +130,13 @@ public final class NodeProcess implements AutoCloseable {
                 : config.dataDirectory().toFile().getTotalSpace();
         profile = new NodeProfile(endpoint, gateway.getUrl(), config.rack(), config.host(), capacityBytes);
         replica.startNode(
-                new NodeConfig(config.clusterId(), profile, config.ledgerSeeds(), cacheBytes),
+                new NodeConfig(
+                        config.clusterId(),
+                        profile,
+                        config.ledgerSeeds(),
+                        cacheBytes,
+                        ProcessVersion.CURRENT,
+                        () -> credentials == null ? null : credentials.getStatus()),
                 new NettyTransport(
                         loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials()),
                 datagrams,
@@ -158,11 +166,11 @@ public final class NodeProcess implements AutoCloseable {
 
     private void handleUncaughtException(Throwable exception) {
         LOG.error("uncaught exception on thread={}", Thread.currentThread().getName(), exception);
-        stopAfterFatalError("internal error: " + exception);
+        stopAfterFatalError(new StopCause(StopCause.Kind.FAILURE, "internal error: " + exception));
     }
 
-    private void stopAfterFatalError(String message) {
-        if (fatalError.compareAndSet(null, "node %s stopped: %s".formatted(config.name(), message))) {
+    private void stopAfterFatalError(StopCause cause) {
+        if (fatalError.compareAndSet(null, cause)) {
             loop.close();
             termination.countDown();
         }

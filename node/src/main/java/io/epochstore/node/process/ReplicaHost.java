@@ -1,6 +1,7 @@
 package io.epochstore.node.process;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -12,10 +13,12 @@ import io.epochstore.node.StorageNode;
 import io.epochstore.node.gateway.NodeMonitor;
 import io.epochstore.node.gossip.Gossip;
 import io.epochstore.node.membership.NodeConfig;
+import io.epochstore.node.membership.StopCause;
 import io.epochstore.store.BlobStore;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link StorageNode} and its gossip on the replica's loop, and is the only way in from other threads. It exists
@@ -41,7 +44,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             Transport transport,
             DatagramTransport datagrams,
             Consumer<ClusterMap> mapListener,
-            Consumer<String> fatalErrorHandler) {
+            Consumer<StopCause> fatalErrorHandler) {
         loop.execute(() -> {
             Gossip gossip =
                     new Gossip(config.clusterId(), config.profile().endpoint().name(), loop, datagrams);
@@ -64,6 +67,15 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
         } else {
             node.handleRequest(request, responder);
         }
+    }
+
+    /** Returns the name of {@code nodeId} in the node's map, or null. Called on the loop. */
+    @Nullable
+    String findNodeName(int nodeId) {
+        StorageNode node = startedNode.getNow(null);
+        ClusterMap map = node == null ? null : node.findMap();
+        NodeInfo entry = map == null ? null : map.findNode(nodeId);
+        return entry == null ? null : entry.name();
     }
 
     @Override

@@ -154,7 +154,7 @@ public final class StorageMachine {
 
         node.addMapListener(gossip::adoptMap);
         node.addMapListener(map -> cluster.notifyListeners(listener -> listener.observeAdoption(this, map)));
-        node.setFatalErrorHandler(this::handleFatalError);
+        node.setFatalErrorHandler(cause -> handleFatalError(cause.message()));
         transport.setRequestHandler(node);
         gossip.start(node::isDiskHealthy);
         node.start();

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
 import java.util.UUID;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierAppliedIndex its applied index of at least 5 s ago, or -1
  * @param leaderName null if it knows no leader
  * @param isCaughtUp whether it is a voter that has applied an entry committed after its start
+ * @param credentials null without TLS
  */
 @Tag(4)
 public record MemberStatus(
@@ -26,7 +28,8 @@ public record MemberStatus(
         long earlierAppliedIndex,
         boolean isLeader,
         @Nullable String leaderName,
-        boolean isCaughtUp)
+        boolean isCaughtUp,
+        @Nullable CredentialStatus credentials)
         implements MemberReply {
     /** Whether this member has yet to apply an entry that one of {@code statuses} applied at least 5 s ago. */
     public boolean isLagging(Collection<MemberStatus> statuses) {

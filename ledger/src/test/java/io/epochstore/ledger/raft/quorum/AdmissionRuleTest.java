@@ -85,7 +85,8 @@ class AdmissionRuleTest {
                         -1,
                         false,
                         null,
-                        false))
+                        false,
+                        null))
                 .toList();
         return new AdmissionRule(statuses, log, answers).computeBound();
     }

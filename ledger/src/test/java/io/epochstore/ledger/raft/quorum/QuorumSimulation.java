@@ -93,7 +93,8 @@ final class QuorumSimulation {
                     -1,
                     isLeader,
                     null,
-                    false);
+                    false,
+                    null);
         }
 
         LogSummary summarizeLog() {

@@ -1,0 +1,146 @@
+package io.epochstore.net.security;
+
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.Set;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the requesting end of one RPC connection may do. Confined to the server's loop. */
+public final class Caller {
+    /** Lets a caller that has a new certificate replace the connection, and its requests on the old one end. */
+    private static final long GRACE_PERIOD_NANOS = 3 * ServerSession.MAX_REPLACEMENT_DELAY_NANOS;
+
+    private static final Set<Role> NODE_ROLES = Role.PEER.getImpliedRoles();
+    private static final Set<Role> MEMBER_ROLES = Role.MEMBER.getImpliedRoles();
+
+    private final @Nullable Credentials credentials;
+    private final @Nullable PeerCertificate peer;
+    private final String rpcToken;
+    private final IntFunction<@Nullable String> nodeNames;
+    private Set<Role> roles = Set.of();
+
+    /** The token file from which {@link #roles} was taken. */
+    private @Nullable TokenAuthorizer tokens;
+
+    private long lastTrustedNanos;
+
+    private Caller(
+            @Nullable Credentials credentials,
+            @Nullable PeerCertificate peer,
+            String rpcToken,
+            IntFunction<@Nullable String> nodeNames) {
+        this.credentials = credentials;
+        this.peer = peer;
+        this.rpcToken = rpcToken;
+        this.nodeNames = nodeNames;
+    }
+
+    /**
+     * Returns a caller that has no role until {@link #checkCredentials} succeeds.
+     *
+     * @param credentials the server's; null, as is {@code session}, for plain text, where everything is permitted
+     * @param nodeNames returns the name of a node ID in the server's map, or null
+     */
+    public static Caller authenticate(
+            @Nullable Credentials credentials,
+            @Nullable SSLSession session,
+            String rpcToken,
+            IntFunction<@Nullable String> nodeNames) {
+        return new Caller(
+                credentials, session == null ? null : PeerCertificate.findCertificate(session), rpcToken, nodeNames);
+    }
+
+    /** Applies the server's present credentials, and returns why the connection must be closed, or null. */
+    public @Nullable Failure checkCredentials(long nowNanos) {
+        if (credentials == null) {
+            roles = MEMBER_ROLES;
+            return null;
+        }
+        String refusal =
+                peer == null ? checkToken(credentials.getTokens()) : checkCertificate(credentials, peer, nowNanos);
+        if (refusal == null) {
+            return null;
+        }
+        roles = Set.of();
+        return new Failure(ErrorCode.UNAUTHORIZED, refusal);
+    }
+
+    /** Returns the refusal of {@code request}, or null. */
+    public @Nullable Failure checkRequest(Request request) {
+        Role requiredRole = getRequiredRole(request);
+        if (!roles.contains(requiredRole)) {
+            return new Failure(
+                    ErrorCode.UNAUTHORIZED,
+                    "%s needs role=%s".formatted(request.getClass().getSimpleName(), requiredRole.getKey()));
+        }
+        if (requiredRole != Role.PEER || peer == null) {
+            return null;
+        }
+        String senderName = findSenderName(request);
+        return senderName == null || peer.identity().permitsName(senderName)
+                ? null
+                : new Failure(
+                        ErrorCode.UNAUTHORIZED,
+                        "the certificate is for %s, not for %s"
+                                .formatted(peer.identity().describeProcesses(), senderName));
+    }
+
+    private @Nullable String checkToken(TokenAuthorizer currentTokens) {
+        if (!currentTokens.equals(tokens)) {
+            tokens = currentTokens;
+            roles = currentTokens.getRpcRoles(rpcToken);
+        }
+        return roles.isEmpty() ? "the token is missing or not valid" : null;
+    }
+
+    private @Nullable String checkCertificate(Credentials ownCredentials, PeerCertificate caller, long nowNanos) {
+        if (ownCredentials.isRevoked(caller.identity())) {
+            return "the certificate is revoked";
+        }
+        if (ownCredentials.isStillTrusted(caller.certificate())) {
+            lastTrustedNanos = nowNanos;
+            roles = caller.identity().isMember() ? MEMBER_ROLES : NODE_ROLES;
+        }
+        return roles.isEmpty() || nowNanos - lastTrustedNanos >= GRACE_PERIOD_NANOS
+                ? "the certificate has expired, or its CA is no longer trusted"
+                : null;
+    }
+
+    /** Returns the node that {@code request} claims to be from; null if it claims none, or one that the map lacks. */
+    private @Nullable String findSenderName(Request request) {
+        return switch (request) {
+            case LedgerRequest.Register register ->
+                register.profile().endpoint().name();
+            case LedgerRequest.Heartbeat heartbeat -> nodeNames.apply(heartbeat.nodeId());
+            case SyncRequest.PullLogs pull -> nodeNames.apply(pull.pullerId());
+            case SyncRequest.AnnounceLogs announcement -> nodeNames.apply(announcement.sourceId());
+            case SyncRequest.ConfirmHeld confirmation -> {
+                Endpoint retiredHolder = confirmation.retiredEndpoint();
+                yield retiredHolder == null ? nodeNames.apply(confirmation.holderId()) : retiredHolder.name();
+            }
+            default -> null;
+        };
+    }
+
+    private static Role getRequiredRole(Request request) {
+        return switch (request) {
+            case BlobRequest.ReadInline _,
+                    BlobRequest.Read _,
+                    BlobRequest.CheckDigests _,
+                    BlobRequest.GetFreshEpoch _,
+                    BlobRequest.ReportDamage _,
+                    Request.GetMap _,
+                    Request.Ping _ -> Role.READ;
+            case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
+            case SyncRequest _, LedgerRequest _, Request.AnnounceMap _ -> Role.PEER;
+            case Request.MemberCall _, Request.GetInventory _, Request.RaiseMark _, Request.PingPeer _ -> Role.MEMBER;
+        };
+    }
+}

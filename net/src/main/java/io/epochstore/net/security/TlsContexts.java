@@ -1,0 +1,45 @@
+package io.epochstore.net.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Builds every TLS context. New key material gets new contexts, so that no session of the old material can be resumed. */
+final class TlsContexts {
+    private static final String RPC_TLS_VERSION = "TLSv1.3";
+
+    private TlsContexts() {}
+
+    /** Returns a context that verifies a client certificate if there is one. */
+    static SslContext createRpcServerContext(
+            PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) throws SSLException {
+        return SslContextBuilder.forServer(key, certificate)
+                .protocols(RPC_TLS_VERSION)
+                .trustManager(authorities)
+                .clientAuth(ClientAuth.OPTIONAL)
+                .build();
+    }
+
+    static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate) throws SSLException {
+        return SslContextBuilder.forServer(key, certificate).build();
+    }
+
+    /**
+     * Returns a context that checks no host name, so a node can change its address without a new certificate. {@link
+     * ServerSession} checks the process name instead. {@code key} and {@code certificate} are null for a client with a token.
+     */
+    static SslContext createRpcClientContext(
+            @Nullable PrivateKey key, @Nullable X509Certificate certificate, List<X509Certificate> authorities)
+            throws SSLException {
+        SslContextBuilder builder = SslContextBuilder.forClient()
+                .protocols(RPC_TLS_VERSION)
+                .trustManager(authorities)
+                .endpointIdentificationAlgorithm(null);
+        return (key == null ? builder : builder.keyManager(key, certificate)).build();
+    }
+}
