@@ -40,4 +40,5 @@ promises. The rules that judge a record were mostly sound: given the new scenari
   the operators' maintenance, so that fault now requires a health check that names the node. In `damage_all_copies`, the scrub was on.
 - `minority_serves_through_wiped_gateway` first had 4 nodes, and cut off 2 with a member. Once a bare majority needed the marks of 3 of 4 nodes,
   the other side decided nothing for the whole partition: no node became `DOWN`, and 52 of its 114 unstamped writes failed in 90 s. No answer was
-  wrong. The scenario now has 5 nodes, and no scenario covers that split.
+  wrong. That cost is [deliberate](ledger-high-water-marks.md). The scenario now has 5 nodes and the same assertions, and
+  `even_split_serves_reads_and_recovers` covers the split of 4.

@@ -136,7 +136,7 @@ This breaks no promise, but it is the main finding. The causes were not examined
 ## The check of 0ddd084
 
 Added to the checker: `mismatch-refused`, `expected-epoch`, the load's under-replicated blobs, and `replace_member`. No check was loosened.
-`docs/black-box-check.md` has the hardware and the totals.
+[black-box-peak-runs.md](black-box-peak-runs.md) has the hardware, and the totals of the last runs.
 
 | Seed | Where | Added load, ops/s | Faults and operators | Goodput | Broken |
 |---|---|---|---|---|---|

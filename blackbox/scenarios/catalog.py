@@ -21,6 +21,7 @@ SCENARIOS = {
         Scenario(partitions.no_stale_miss_after_empty_replacement, 6, needs_firewall=True),
         Scenario(partitions.no_stale_miss_after_clone, 6, needs_firewall=True),
         Scenario(partitions.no_stale_miss_after_declared_loss, 6, needs_firewall=True),
+        Scenario(partitions.even_split_serves_reads_and_recovers, 4, needs_firewall=True),
         Scenario(copy_counts.counts_no_copy_on_full_node, 3),
         Scenario(last_holder.refuses_retire_of_only_holder, 4, needs_firewall=True),
         Scenario(last_holder.waits_for_failed_only_holder, 4, needs_firewall=True),

@@ -7,7 +7,7 @@ from blackbox.events import OK
 from blackbox.local.directories import copy_directory, create_empty_directory, restart_on_directory
 from blackbox.local.partition import MIXED_SIZES, SMALL_SIZES, Partition
 
-# A started member waits for the absent member and for the absent nodes before it votes.
+# Long enough for a leader to step down, or a started member to be admitted, and for the next election.
 ELECTION_OBSERVATION_SECONDS = 15
 
 
@@ -33,6 +33,23 @@ def old_ledger_disk_keeps_one_history(injector):
                 "the side that missed the newest epochs gives no fresh answer",
                 lambda: not any(injector.admin.observe_member(member) for member in side_members),
                 "fresh-answers",
+                ELECTION_OBSERVATION_SECONDS,
+            )
+        injector.wait_for_reconnection(side_names[1:])
+
+
+def even_split_serves_reads_and_recovers(injector):
+    """With 2 of 4 nodes, the ledger's bare majority reaches too few to decide. Each side has a replica."""
+    partition = Partition(injector)
+    blobs = partition.save_replicated_blobs(MIXED_SIZES)
+    node_names = injector.list_node_names()
+    side_names = [random.choice(injector.list_member_names()), partition.replica_names[0], *partition.other_names]
+    with injector.record_fault("even_split", side_names):
+        with injector.isolate_minority(side_names):
+            injector.expect_invariant(
+                "every node serves the blobs",
+                lambda: partition.read_blobs(blobs, node_names) == {OK},
+                "minority-reads",
                 ELECTION_OBSERVATION_SECONDS,
             )
         injector.wait_for_reconnection(side_names[1:])
