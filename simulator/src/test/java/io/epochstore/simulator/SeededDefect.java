@@ -78,7 +78,7 @@ enum SeededDefect {
         return Optional.ofNullable(
                 switch (this) {
                     case NOT_FOUND_FROM_STALE_MAP -> "two old members answer a reader on the old map";
-                    case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes fail";
+                    case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes get empty disks";
                     case SETTLING_FROM_ONE_SOURCE -> "a new member pulls only from the member that did not acknowledge";
                     case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
                     case RELEASE_WITHOUT_CONFIRMATION ->

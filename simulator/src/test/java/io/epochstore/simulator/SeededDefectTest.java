@@ -20,18 +20,24 @@ class SeededDefectTest {
         /** The rarest defect violates an invariant in about 1 of 200 seeds. */
         private static final int MAX_SEED_COUNT = 4000;
 
-        /** Returns a violation of a safety invariant in the named schedule or, without one, in the seeds. */
+        private static final int BATCH_SEED_COUNT = 16;
+
+        /** Returns the first violation of a safety invariant in the named schedule or, without one, in the seeds. */
         @Override
         public Optional<String> apply(Optional<String> scheduleName) {
             if (scheduleName.isPresent()) {
                 String steps = ScriptedSchedule.loadCounterexamples().get(scheduleName.get());
                 return describeViolation("'" + scheduleName.get() + "'", ScriptedSchedule.runSchedule(steps, null));
             }
-            return LongStream.range(0, MAX_SEED_COUNT)
-                    .parallel()
-                    .mapToObj(seed -> describeViolation("seed " + seed, RunResult.runSeed(seed, null)))
-                    .flatMap(Optional::stream)
-                    .findAny();
+            Optional<String> finding = Optional.empty();
+            for (int firstSeed = 0; finding.isEmpty() && firstSeed < MAX_SEED_COUNT; firstSeed += BATCH_SEED_COUNT) {
+                finding = LongStream.range(firstSeed, firstSeed + BATCH_SEED_COUNT)
+                        .parallel()
+                        .mapToObj(seed -> describeViolation("seed " + seed, RunResult.runSeed(seed, null)))
+                        .flatMap(Optional::stream)
+                        .findFirst();
+            }
+            return finding;
         }
 
         /** A patch could crash or stall the cluster by accident, which would say nothing about the checks. */
