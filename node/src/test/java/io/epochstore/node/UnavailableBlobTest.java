@@ -85,6 +85,21 @@ class UnavailableBlobTest extends NodeTestBase {
     }
 
     @Test
+    void stopsReportingABlobOnceOnlyAPreviousSetContainsTheNode() {
+        long epoch = ledger.getEpoch() + 2;
+        ReplicaSet old = ledger.getMap().getAssignment(0).current();
+        ReplicaSet previous = ReplicaSet.create(old.listNodeIds(), old.startEpoch(), epoch);
+        ledger.publishNode(ledger.getMap().getNode(3).withHealth(NodeHealth.DOWN));
+        failFetch(List.of(DIGEST));
+        assertThat(awaitReportedDigests()).containsExactly(DIGEST);
+
+        publish(new Assignment(
+                ReplicaSet.create(List.of(3, 1, 2), epoch, 0), List.of(previous), List.of(), List.of(), 0));
+
+        assertThat(awaitReportedDigests()).isEmpty();
+    }
+
+    @Test
     void fullNodeStopsReportingABlobThatASourceDelivers() {
         disks.getFirst().setCapacityBytes(disks.getFirst().getAllocatedBytes());
         failFetch(List.of(DIGEST));

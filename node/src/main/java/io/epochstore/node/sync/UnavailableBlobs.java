@@ -102,8 +102,17 @@ final class UnavailableBlobs {
     }
 
     private boolean isOutdated(Digest digest, Failure failure) {
-        return context.store().getCopyState(digest) == CopyState.DURABLE
-                || !context.view().isAssignedTo(context.view().getMap().getPartition(digest))
+        CopyState state = context.store().getCopyState(digest);
+        int partition = context.view().getMap().getPartition(digest);
+        // Only a current member fetches an absent blob again, and so learns that a source has recovered it.
+        boolean isCurrentMember = context.view()
+                .getMap()
+                .getAssignment(partition)
+                .current()
+                .contains(context.view().getSelf().id());
+        return state == CopyState.DURABLE
+                || (state == CopyState.ABSENT && !isCurrentMember)
+                || !context.view().isAssignedTo(partition)
                 || !failure.holders().containsAll(listUpHolders(digest));
     }
 
