@@ -15,11 +15,8 @@ enum SeededDefect {
     ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
             "client.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
     NOT_FOUND_FROM_ONE_REPLICA(
-            "client.ReplicaAnswers",
-            "return isMapFresh && isCoveredByAbsent();",
-            "return countAnswers(Answer.ABSENT) > 0;"),
-    NOT_FOUND_FROM_STALE_MAP(
-            "client.ReplicaAnswers", "return isMapFresh && isCoveredByAbsent();", "return isCoveredByAbsent();"),
+            "client.AbsenceProof", "return isMapFresh && isCovered();", "return !absentNodeIds.isEmpty();"),
+    NOT_FOUND_FROM_STALE_MAP("client.AbsenceProof", "return isMapFresh && isCovered();", "return isCovered();"),
     NOT_FOUND_WITH_TWO_LOST_MEMBERS("core.map.CoverRule", "lostCount <= 1", "lostCount <= 2"),
     SETTLING_FROM_ONE_SOURCE(
             "node.sync.PartitionSync",
@@ -49,7 +46,7 @@ enum SeededDefect {
             "node.sync.ReleaseConfirmer",
             "verifier.verifyCopies(unverified, this::isCancelled, this::startRound);",
             "finish(true);"),
-    NOT_FOUND_WITHOUT_LEASE("client.ReplicaAnswers", "!lacksLease &&", ""),
+    NOT_FOUND_WITHOUT_LEASE("client.AbsenceProof", "!lacksLease &&", ""),
     LOST_RECORDS_NOT_REGISTERED("node.membership.Registrar", "context.store().listLostPartitions()", "List.of()"),
     READ_IGNORES_FORMER_HOLDERS("client.routing.Route", "nodeIds.addAll(assignment.formerHolderIds());", ""),
     RETIRE_IGNORES_HELD_COPIES(
