@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;

@@ -90,11 +90,6 @@ final class ChunkPipeline {
         endOffset = Math.max(endOffset, newEndOffset);
     }
 
-    /** Returns the offset below which the sink has confirmed every byte. */
-    long getCompletedOffset() {
-        return completedOffset;
-    }
-
     /** Stops without calling the callback. */
     void cancel() {
         if (!isEnded) {

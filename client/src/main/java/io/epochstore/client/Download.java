@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
+import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
@@ -102,7 +103,7 @@ final class Download {
             if (error != null) {
                 finish(error);
             } else if (needsPermit) {
-                permit = context.downloads.createPermit(range.getLength(size));
+                permit = context.downloads.createPermit(range.getLength(size), 1);
                 permit.acquire(() -> startAttempt(source));
             } else {
                 startAttempt(source);

@@ -7,6 +7,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Response;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ final class ForwardedWrite extends ClientOperation {
     private final Digest digest;
     private final BlobSource source;
     private final Consumer<PutResult> callback;
+    private final ForwardedSequence sequence;
     private @Nullable Peer forwarder;
     private boolean hasSentContent;
 
@@ -31,6 +33,7 @@ final class ForwardedWrite extends ClientOperation {
         this.digest = digest;
         this.source = source;
         this.callback = callback;
+        sequence = new ForwardedSequence();
     }
 
     static void startWrite(OperationContext context, Digest digest, BlobSource source, Consumer<PutResult> callback) {
@@ -51,7 +54,7 @@ final class ForwardedWrite extends ClientOperation {
         if (forwarder == null) {
             finish(null);
         } else {
-            new ForwardedSequence().sendNextRequest();
+            sequence.sendNextRequest();
         }
     }
 
@@ -83,7 +86,7 @@ final class ForwardedWrite extends ClientOperation {
 
     /** The request to a silent member times out on the forwarder before this one does. */
     private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
-        hasSentContent |= !(write instanceof BlobRequest.Commit);
+        hasSentContent |= write instanceof PayloadCarrier;
         int memberTimeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
         Objects.requireNonNull(forwarder)
                 .sendRequest(
@@ -101,6 +104,7 @@ final class ForwardedWrite extends ClientOperation {
             boolean wasMissing = hasSentContent && source.getSize() > Limits.MAX_INLINE_BYTES;
             callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasPresent && !wasMissing));
         } else {
+            sequence.abortUpload();
             context.writeRetryCount++;
             WriteOperation.startWrite(context, digest, source, WriteOperation.NEWEST_EPOCH, this::reportFallback);
         }
@@ -148,8 +152,13 @@ final class ForwardedWrite extends ClientOperation {
         }
 
         @Override
-        void sendChunk(BlobRequest.StageChunk chunk, long timeoutNanos, Consumer<Response> handler) {
-            sendWrite(chunk, timeoutNanos, handler);
+        Peer getPeer() {
+            return Objects.requireNonNull(forwarder);
+        }
+
+        @Override
+        void sendUploadRequest(BlobRequest.Write request, long timeoutNanos, Consumer<Response> handler) {
+            sendWrite(request, timeoutNanos, handler);
         }
 
         @Override

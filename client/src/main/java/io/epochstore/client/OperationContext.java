@@ -2,6 +2,8 @@ package io.epochstore.client;
 
 import io.epochstore.client.routing.RecentReads;
 import io.epochstore.client.routing.Router;
+import io.epochstore.client.routing.TransferQueue;
+import io.epochstore.client.routing.TransferSlots;
 import io.epochstore.core.Digest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What the operations of one client share. Confined to the client's loop. */
 final class OperationContext {
     private static final int MAX_HASH_PASSES = 16;
+    private static final long MIN_CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long BULK_READ_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -25,13 +28,18 @@ final class OperationContext {
     final Router router;
     final RecentReads recentReads = new RecentReads();
     final long timeoutNanos;
+
+    /** The timeout of a request that moves a chunk. It grows with the configured one, which can thus allow for a slow link. */
+    final long chunkTimeoutNanos;
+
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
     final SizePredictor sizePredictor;
     final ReadAheadPool readAhead;
     final TransferSlots downloads;
-    final TransferSlots hashPasses = new TransferSlots(MAX_HASH_PASSES);
+    final TransferSlots uploads;
+    final TransferSlots hashPasses;
     final TransferQueue arrayReads;
     final Set<ChunkPipeline> pipelines = new LinkedHashSet<>();
 
@@ -43,6 +51,7 @@ final class OperationContext {
     long readFailoverCount;
     long writeRetryCount;
     int pendingChunkReadCount;
+    long unansweredUploadBytes;
 
     /** Set by {@link #abortTransfers}. */
     @Nullable
@@ -54,13 +63,16 @@ final class OperationContext {
     OperationContext(EventLoop loop, Transport transport, ClientConfig config, IntPredicate isSuspected) {
         this.loop = loop;
         timeoutNanos = config.timeout().toNanos();
+        chunkTimeoutNanos = Math.max(MIN_CHUNK_TIMEOUT_NANOS, timeoutNanos / 2);
         router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         bulkReadTicks = new TickQueue(loop, () -> BULK_READ_TICK_NANOS);
         writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);
         sizePredictor = new SizePredictor(loop);
         readAhead = new ReadAheadPool(config.maxChunkCount() - config.getMaxTransferCount());
-        downloads = new TransferSlots(config.getMaxTransferCount());
+        downloads = new TransferSlots(loop, config.getMaxTransferCount());
+        uploads = new TransferSlots(loop, config.getMaxTransferCount());
+        hashPasses = new TransferSlots(loop, MAX_HASH_PASSES);
         arrayReads = new TransferQueue(config.maxArrayBytes());
     }
 

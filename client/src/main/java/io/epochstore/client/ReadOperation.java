@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * every node is full.
  */
 sealed class ReadOperation extends LookupOperation permits HotRead {
-    private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final int MAX_SEEDS_PER_TICK = 4;
 
     /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
@@ -290,7 +290,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
-        long timeoutNanos = trafficClass == TrafficClass.BULK_READ ? BULK_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS;
+        long timeoutNanos = trafficClass == TrafficClass.BULK_READ ? context.chunkTimeoutNanos : REQUEST_TIMEOUT_NANOS;
         peer.sendContentRequest(trafficClass, query.createRequest(epoch), query.getBulkBytes(), timeoutNanos, handler);
     }
 

@@ -5,13 +5,12 @@ import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
-import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.message.Response.Done;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Pong;
 import io.epochstore.core.message.Response.Stored;
@@ -49,6 +48,7 @@ final class ReplicaWrite extends WriteSequence {
         this.peer = peer;
     }
 
+    @Override
     Peer getPeer() {
         return peer;
     }
@@ -77,7 +77,8 @@ final class ReplicaWrite extends WriteSequence {
     }
 
     boolean isQueued() {
-        return waiter != null;
+        StagedUpload upload = findUpload();
+        return waiter != null || (upload != null && upload.isQueued());
     }
 
     boolean hasFailed() {
@@ -95,7 +96,7 @@ final class ReplicaWrite extends WriteSequence {
         if (isCommitPending) {
             peer.sendRequest(Lane.INTERACTIVE, new Ping(), REQUEST_TIMEOUT_NANOS, response -> {
                 if (response instanceof Pong) {
-                    operation.recordProgress();
+                    operation.recordPong();
                 }
             });
         }
@@ -136,13 +137,14 @@ final class ReplicaWrite extends WriteSequence {
     /** Stops whatever has not been sent yet. */
     void cancelAttempt() {
         leaveQueue();
-        if (cancelUpload()) {
+        if (suspendUpload()) {
             state = State.IDLE;
         }
     }
 
     void release() {
         cancelAttempt();
+        abortUpload();
         releaseBacklog();
     }
 
@@ -168,19 +170,15 @@ final class ReplicaWrite extends WriteSequence {
     }
 
     @Override
-    void sendChunk(StageChunk chunk, long timeoutNanos, Consumer<Response> handler) {
-        peer.sendRequest(chunk.getLane(), chunk, timeoutNanos, response -> {
-            if (response instanceof Done) {
-                operation.recordProgress();
-            }
-            handler.accept(response);
-        });
+    void sendUploadRequest(BlobRequest.Write request, long timeoutNanos, Consumer<Response> handler) {
+        peer.sendRequest(request.getLane(), request, timeoutNanos, handler);
     }
 
     @Override
     void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
         if (error == null) {
             state = State.IDLE;
+            operation.recordUploadProgress(operation.context.loop.readNanos());
             operation.advance();
         } else if (hasNodeFailed) {
             handleFailure(new Failure(error.code(), error.message()));

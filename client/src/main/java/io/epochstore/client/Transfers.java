@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.runtime.ChunkHasher;
@@ -39,7 +40,7 @@ final class Transfers {
 
     /** Hashes {@code source} off the loop. */
     void computeDigest(BlobSource source, Consumer<Digest> onDigest, Consumer<Failed> onError) {
-        TransferQueue.Permit permit = context.hashPasses.createPermit(source.getSize());
+        TransferQueue.Permit permit = context.hashPasses.createPermit(source.getSize(), 1);
         permit.acquire(() -> {
             ChunkHasher hasher = new ChunkHasher(context.loop);
             new ChunkPipeline(

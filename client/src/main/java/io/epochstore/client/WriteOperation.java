@@ -38,7 +38,8 @@ final class WriteOperation extends ClientOperation {
     private final long fixedEpoch;
     private final Consumer<PutResult> callback;
     private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
-    private long lastProgressNanos;
+    private long lastUploadProgressNanos;
+    private long lastPongNanos;
     private boolean isSaved;
     private boolean hasFailedReplica;
 
@@ -49,7 +50,8 @@ final class WriteOperation extends ClientOperation {
         this.source = source;
         this.fixedEpoch = fixedEpoch;
         this.callback = callback;
-        lastProgressNanos = startNanos;
+        lastUploadProgressNanos = startNanos;
+        lastPongNanos = startNanos;
     }
 
     /**
@@ -105,12 +107,20 @@ final class WriteOperation extends ClientOperation {
         return hasQueuedReplica;
     }
 
+    /** The time counts from the last progress of an upload, so that a write in a queue that moves does not time out. */
     @Override
     long getDeadlineNanos() {
+        for (ReplicaWrite replica : replicas) {
+            StagedUpload upload = replica.findUpload();
+            if (upload != null) {
+                recordUploadProgress(upload.getLastProgressNanos());
+            }
+        }
         long size = source.getSize();
         long totalNanos = size * TIMEOUT_NANOS_PER_BYTE;
-        long stallNanos = lastProgressNanos - startNanos + Math.min(size, MAX_STALL_BYTES) * TIMEOUT_NANOS_PER_BYTE;
-        return super.getDeadlineNanos() + Math.min(totalNanos, stallNanos);
+        long stallNanos = Math.max(0, lastPongNanos - lastUploadProgressNanos)
+                + Math.min(size, MAX_STALL_BYTES) * TIMEOUT_NANOS_PER_BYTE;
+        return lastUploadProgressNanos + context.timeoutNanos + Math.min(totalNanos, stallNanos);
     }
 
     @Override
@@ -122,8 +132,12 @@ final class WriteOperation extends ClientOperation {
         abort(new Failed(code, failure.message()));
     }
 
-    void recordProgress() {
-        lastProgressNanos = context.loop.readNanos();
+    void recordUploadProgress(long timeNanos) {
+        lastUploadProgressNanos += Math.max(0, timeNanos - lastUploadProgressNanos);
+    }
+
+    void recordPong() {
+        lastPongNanos = context.loop.readNanos();
     }
 
     void handleAcknowledgment(ReplicaWrite replica) {

@@ -1,31 +1,25 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.Peer;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
-import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.message.Response.Done;
 import io.epochstore.core.message.Response.Failure;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The order of the requests that write one blob to one node. A small blob is one {@link Put}. A larger one starts with a
- * {@link Commit}, and only if the node lacks it continues with a {@link Put} or, above one chunk, with staged chunks and
+ * {@link Commit}, and only if the node lacks it continues with a {@link Put} or, above one chunk, with an {@link StagedUpload} and
  * another commit. A subclass sends the requests, and decides what follows a failure.
  */
 abstract class WriteSequence {
     static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-    /** The last chunk is answered once the whole upload is durable. */
-    private static final long FLUSH_NANOS_PER_BYTE = 5;
 
     final long size;
 
@@ -34,8 +28,7 @@ abstract class WriteSequence {
     private final BlobSource source;
     private boolean needsContent;
     private long uploadId;
-    private long stagedByteCount;
-    private @Nullable ChunkPipeline upload;
+    private @Nullable StagedUpload upload;
 
     WriteSequence(OperationContext context, Digest digest, BlobSource source) {
         this.context = context;
@@ -51,7 +44,9 @@ abstract class WriteSequence {
     /** Reads the whole source and sends it. */
     abstract void sendPut();
 
-    abstract void sendChunk(StageChunk chunk, long timeoutNanos, Consumer<Response> handler);
+    abstract Peer getPeer();
+
+    abstract void sendUploadRequest(BlobRequest.Write request, long timeoutNanos, Consumer<Response> handler);
 
     /**
      * Called when the staging of chunks has ended.
@@ -101,80 +96,48 @@ abstract class WriteSequence {
         uploadId = 0;
     }
 
-    /** Stops staging chunks, without a call of {@link #handleUploadEnd}. Returns false if no upload is in progress. */
-    final boolean cancelUpload() {
-        if (upload == null) {
+    final @Nullable StagedUpload findUpload() {
+        return upload;
+    }
+
+    /**
+     * Stops staging chunks, without a call of {@link #handleUploadEnd}. A later request resumes the upload. Returns false if no
+     * attempt was running.
+     */
+    final boolean suspendUpload() {
+        StagedUpload suspended = upload;
+        if (suspended == null) {
             return false;
         }
-        upload.cancel();
+        boolean wasRunning = suspended.isAttemptRunning();
         upload = null;
-        return true;
+        suspended.close();
+        return wasRunning;
     }
 
-    /** Stages the chunks from the first unacknowledged one. */
-    private void startUpload() {
-        while (uploadId == 0) {
-            uploadId = context.loop.getRandom().nextLong();
-            stagedByteCount = 0;
+    /** Frees the node's space now, instead of after its idle timeout. */
+    final void abortUpload() {
+        suspendUpload();
+        if (uploadId != 0) {
+            sendUploadRequest(new BlobRequest.AbortUpload(uploadId, digest), REQUEST_TIMEOUT_NANOS, _ -> {});
         }
-        // Within the first window a node cannot tell a resumed upload that it has lost from reordered chunks.
-        if (stagedByteCount < (long) Limits.UPLOAD_WINDOW_CHUNKS * Limits.CHUNK_BYTES) {
-            stagedByteCount = 0;
-        }
-        StagingSink sink = new StagingSink(uploadId, stagedByteCount);
-        upload = new ChunkPipeline(
-                context, source, null, sink, context.readAhead.createBudget(), Limits.UPLOAD_WINDOW_CHUNKS);
-        upload.start(stagedByteCount, size, error -> endUpload(error, sink.hasNodeFailed));
     }
 
-    private void endUpload(@Nullable Failed error, boolean hasNodeFailed) {
-        stagedByteCount = Objects.requireNonNull(upload).getCompletedOffset();
-        upload = null;
+    final void endUploadAttempt(@Nullable Failed error, boolean hasNodeFailed) {
         if (error == null) {
             needsContent = false;
-        } else if (hasNodeFailed && !keepsUpload(error.code())) {
-            uploadId = 0;
+            suspendUpload();
         }
         handleUploadEnd(error, hasNodeFailed);
     }
 
-    /** Only after a transport error does the node still have the upload. */
-    private static boolean keepsUpload(ErrorCode code) {
-        return code == ErrorCode.TIMEOUT || code == ErrorCode.UNREACHABLE || code == ErrorCode.OVERLOADED;
-    }
-
-    /** Allows for the chunks of the window that the node must take first. */
-    private static long computeChunkTimeoutNanos(StageChunk chunk) {
-        long precedingBytes = Math.min(chunk.offset(), (Limits.UPLOAD_WINDOW_CHUNKS - 1L) * Limits.CHUNK_BYTES);
-        boolean isLast = chunk.offset() + chunk.payload().getLength() == chunk.size();
-        return CHUNK_TIMEOUT_NANOS
-                + precedingBytes * WriteOperation.TIMEOUT_NANOS_PER_BYTE
-                + (isLast ? chunk.size() * FLUSH_NANOS_PER_BYTE : 0);
-    }
-
-    private final class StagingSink implements ChunkSink {
-        private final long stagedUploadId;
-        private long offset;
-        private boolean hasNodeFailed;
-
-        StagingSink(long stagedUploadId, long offset) {
-            this.stagedUploadId = stagedUploadId;
-            this.offset = offset;
+    private void startUpload() {
+        while (uploadId == 0) {
+            uploadId = context.loop.getRandom().nextLong();
         }
-
-        @Override
-        public void writeChunk(Payload bytes, Consumer<@Nullable Failed> callback) {
-            StageChunk chunk = new StageChunk(stagedUploadId, digest, size, offset, bytes);
-            offset += bytes.getLength();
-            sendChunk(chunk, computeChunkTimeoutNanos(chunk), response -> {
-                if (response instanceof Done) {
-                    callback.accept(null);
-                } else {
-                    Failure failure = ClientOperation.convertToFailure(response);
-                    hasNodeFailed = true;
-                    callback.accept(new Failed(failure.code(), failure.message()));
-                }
-            });
+        if (upload == null) {
+            upload = new StagedUpload(context, this, source, new BlobRequest.OpenUpload(uploadId, digest, size));
         }
+        upload.startAttempt();
     }
 }

@@ -67,6 +67,7 @@ final class ScriptedReplica implements RequestHandler {
     final Set<Digest> corruptDigests = new HashSet<>();
 
     boolean hasLease = true;
+    int grantedChunkCount = Limits.UPLOAD_WINDOW_CHUNKS;
 
     /** Returns the response to a request, or null for the normal one. */
     Function<Request, Response> override = _ -> null;
@@ -145,7 +146,12 @@ final class ScriptedReplica implements RequestHandler {
                         commit.epoch(),
                         commit.digest(),
                         hasIntactCopy(commit.digest()) ? blobs.get(commit.digest()) : joinUpload(commit.uploadId()));
+            case BlobRequest.OpenUpload open -> createWindow(open.uploadId(), open.size());
             case StageChunk chunk -> stageChunk(chunk);
+            case BlobRequest.AbortUpload abort -> {
+                uploads.remove(abort.uploadId());
+                yield Response.DONE;
+            }
             case Forward forward -> {
                 Response response = createResponse(forward.write());
                 yield response instanceof Stored(long epoch, boolean wasPresent)
@@ -207,7 +213,17 @@ final class ScriptedReplica implements RequestHandler {
         }
         uploads.computeIfAbsent(chunk.uploadId(), _ -> new TreeMap<>())
                 .put(chunk.offset(), chunk.payload().toArray());
-        return Response.DONE;
+        return createWindow(chunk.uploadId(), chunk.size());
+    }
+
+    private Response createWindow(long uploadId, long size) {
+        NavigableMap<Long, byte[]> chunks = uploads.computeIfAbsent(uploadId, _ -> new TreeMap<>());
+        long stagedOffset = 0;
+        while (chunks.containsKey(stagedOffset)) {
+            stagedOffset += chunks.get(stagedOffset).length;
+        }
+        return new Response.UploadWindow(
+                stagedOffset, Math.min(size, stagedOffset + (long) grantedChunkCount * Limits.CHUNK_BYTES));
     }
 
     private byte[] joinUpload(long uploadId) {

@@ -38,9 +38,9 @@ class WriteTest {
         cluster.waitUntilIdle();
     }
 
-    /** A put; a commit and a put; a commit, 21 chunks and a commit. A duplicate is one request. */
+    /** A put; a commit and a put; a commit, the opening of the upload, 21 chunks and a commit. A duplicate is one request. */
     @ParameterizedTest
-    @CsvSource({"1, 1", "1048576, 2", LARGE_BYTES + ", 23"})
+    @CsvSource({"1, 1", "1048576, 2", LARGE_BYTES + ", 24"})
     void sendsEveryRequestThroughTheForwarder(int size, int expectedRequestCount) {
         byte[] blob = createContent(size, size);
         ProtocolClient client =

@@ -1,6 +1,7 @@
 package io.epochstore.node;
 
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
@@ -134,14 +135,24 @@ public final class StorageNode implements RequestHandler {
 
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
+        handleRequest(request, Deadline.NONE, responder);
+    }
+
+    @Override
+    public void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
         switch (request) {
             case BlobRequest.ReadInline read -> readHandler.handleReadInline(read, responder);
-            case BlobRequest.Put put -> writeHandler.handlePut(put, responder);
+            case BlobRequest.Put put -> writeHandler.handlePut(put, deadlineNanos, responder);
             case BlobRequest.Read read -> readHandler.handleRead(read, responder);
             case BlobRequest.ReportDamage report -> readHandler.handleDamageReport(report.digest(), responder);
             case BlobRequest.CheckDigests check -> existenceHandler.handleCheckDigests(check, responder);
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);
+            case BlobRequest.OpenUpload open -> writeHandler.handleOpenUpload(open, responder);
+            case BlobRequest.AbortUpload abort -> {
+                uploads.abortUpload(abort.uploadId());
+                responder.accept(Response.DONE);
+            }
             case BlobRequest.Forward forward ->
                 forwarder.forwardWrite(forward.write(), forward.timeoutMillis(), responder);
             case BlobRequest.GetFreshEpoch _ ->

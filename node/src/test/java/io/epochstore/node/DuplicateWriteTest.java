@@ -197,7 +197,7 @@ class DuplicateWriteTest extends NodeTestBase {
         for (int offset = 0; offset < size; offset += Limits.CHUNK_BYTES) {
             byte[] chunk = Arrays.copyOfRange(LARGE_CONTENT, offset, Math.min(size, offset + Limits.CHUNK_BYTES));
             assertThat(call(0, new StageChunk(uploadId, LARGE_DIGEST, size, offset, chunk)))
-                    .isEqualTo(Response.DONE);
+                    .isInstanceOf(Response.UploadWindow.class);
         }
         return call(0, new Commit(epoch, LARGE_DIGEST, uploadId));
     }

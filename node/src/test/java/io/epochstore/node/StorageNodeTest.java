@@ -225,8 +225,8 @@ class StorageNodeTest extends NodeTestBase {
         client.sendRequest(getEndpoint(0), Lane.BULK, lastChunk, TIMEOUT.toNanos(), response -> {});
         scheduler.runFor(Duration.ofMillis(10));
         assertThat(call(0, new StageChunk(7, digest, content.length, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES))))
-                .isEqualTo(Response.DONE);
-        assertThat(call(0, lastChunk)).isEqualTo(Response.DONE);
+                .isInstanceOf(Response.UploadWindow.class);
+        assertThat(call(0, lastChunk)).isInstanceOf(Response.UploadWindow.class);
 
         assertFailure(call(0, new Commit(firstEpoch - 1, digest, 7)), ErrorCode.STALE_EPOCH);
         assertThat(call(0, new Commit(firstEpoch, digest, 7))).isEqualTo(new Stored(firstEpoch, false));
@@ -251,7 +251,7 @@ class StorageNodeTest extends NodeTestBase {
         scheduler.runFor(Duration.ofSeconds(2));
         assertThat(responses).hasSize(chunkCount).allSatisfy(response -> assertFailure(response, ErrorCode.OVERLOADED));
         assertThat(call(0, new StageChunk(chunkCount + 1, DIGEST, 2L * content.length, 0, content)))
-                .isEqualTo(Response.DONE);
+                .isInstanceOf(Response.UploadWindow.class);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,9 @@ final class BlobReader {
 
     private static final int MIN_QUEUED_BYTES = 16 << 10;
 
+    /** Half of the shortest timeout of a read. */
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /**
      * What a read on the pool returns.
      *
@@ -34,6 +38,7 @@ final class BlobReader {
     private final StoreContext context;
     private final SegmentHandles handles;
     private final BlobVerifier verifier;
+    private final QueueShedder shedder = new QueueShedder(TARGET_DELAY_NANOS);
     private long queuedBytes;
     private volatile boolean usesFileRanges;
 
@@ -76,16 +81,23 @@ final class BlobReader {
 
     /** Reads a range within the blob, and at least one record. */
     void readOnPool(RangeRead read, Consumer<ReadResult> callback) {
-        if (queuedBytes >= context.options().maxQueuedBytes() || context.tasks().isClosing()) {
-            callback.accept(context.tasks().isClosing() ? ReadResult.Miss.UNAVAILABLE : ReadResult.Miss.OVERLOADED);
+        long nowNanos = context.loop().readNanos();
+        if (context.tasks().isClosing()) {
+            callback.accept(ReadResult.Miss.UNAVAILABLE);
             return;
         }
+        if (queuedBytes >= context.options().maxQueuedBytes() || shedder.shouldShed(nowNanos)) {
+            callback.accept(ReadResult.Miss.OVERLOADED);
+            return;
+        }
+        shedder.recordEntry(nowNanos);
         Copy copy = read.copy();
         long recordBytes = read.shouldVerify() ? Math.min(copy.size(), Limits.CHUNK_BYTES) : 0;
         long charge = Math.max(Math.max(read.length(), recordBytes), MIN_QUEUED_BYTES);
         queuedBytes += charge;
         SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
         Runnable release = () -> {
+            shedder.recordCompletion();
             queuedBytes -= charge;
             if (handle != null) {
                 handles.releaseHandle(handle);

@@ -156,8 +156,11 @@ public interface BlobStore {
 
     /** A large blob on its way to its own file. Nothing of it is visible, or survives a restart, before its commit. */
     interface Upload {
+        /** Returns {@code OK}, or the first failure, such as that the space for the blob could not be reserved. */
+        WriteResult getStatus();
+
         /**
-         * Appends the next chunk, which has {@link Limits#CHUNK_BYTES} unless it is the last. Several calls may be
+         * Appends the next chunk, which has {@link Limits#CHUNK_BYTES} unless it is the last. The caller bounds the calls that are
          * outstanding. The last chunk succeeds once the whole content matches the digest and is durable.
          */
         void writeChunk(Payload content, Consumer<WriteResult> callback);

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class LargeUpload implements BlobStore.Upload {
 
     private final StoreContext context;
     private final CommitQueue commits;
-    private final UploadBudget budget;
+    private final Set<LargeUpload> openUploads;
     private final Digest digest;
     private final long size;
     private final String fileName;
@@ -52,10 +53,15 @@ final class LargeUpload implements BlobStore.Upload {
     private long allocatedBytes;
 
     LargeUpload(
-            StoreContext context, CommitQueue commits, UploadBudget budget, long uploadId, Digest digest, long size) {
+            StoreContext context,
+            CommitQueue commits,
+            Set<LargeUpload> openUploads,
+            long uploadId,
+            Digest digest,
+            long size) {
         this.context = context;
         this.commits = commits;
-        this.budget = budget;
+        this.openUploads = openUploads;
         this.digest = digest;
         this.size = size;
         hasher = new ChunkHasher(context.loop());
@@ -68,8 +74,9 @@ final class LargeUpload implements BlobStore.Upload {
 
     /** Reserves the space of the whole blob. */
     void start() {
-        if (status != WriteResult.OK || !budget.tryAddUpload(this)) {
-            fail(WriteResult.OVERLOADED);
+        openUploads.add(this);
+        if (status != WriteResult.OK) {
+            fail(status);
         } else if (context.space().tryReserve(RecordFormat.countDiskBytes(size))) {
             reservedBytes = RecordFormat.countDiskBytes(size);
         } else {
@@ -78,11 +85,14 @@ final class LargeUpload implements BlobStore.Upload {
     }
 
     @Override
+    public WriteResult getStatus() {
+        return status;
+    }
+
+    @Override
     public void writeChunk(Payload content, Consumer<WriteResult> callback) {
         if (receivedCount == chunkCount || content.getLength() != RecordFormat.getChunkLength(size, receivedCount)) {
             fail(WriteResult.DIGEST_MISMATCH);
-        } else if (status == WriteResult.OK && !budget.tryAddChunk(content.getLength())) {
-            fail(WriteResult.OVERLOADED);
         }
         if (status != WriteResult.OK) {
             callback.accept(status);
@@ -103,7 +113,7 @@ final class LargeUpload implements BlobStore.Upload {
             return;
         }
         isEnded = true;
-        budget.removeUpload(this);
+        openUploads.remove(this);
         Write write = new Write(digest, size, new Write.StagedFile(fileName));
         commits.submitWrite(write, result -> {
             if (!write.isIndexed) {
@@ -125,9 +135,7 @@ final class LargeUpload implements BlobStore.Upload {
         while (!unansweredChunks.isEmpty()
                 && (status != WriteResult.OK
                         || unansweredChunks.getFirst().index() < Math.min(hashedCount, writtenCount))) {
-            Chunk chunk = unansweredChunks.removeFirst();
-            budget.removeChunk(chunk.content().getLength());
-            chunk.callback().accept(status);
+            unansweredChunks.removeFirst().callback().accept(status);
         }
     }
 
@@ -202,7 +210,7 @@ final class LargeUpload implements BlobStore.Upload {
         }
         if (!isEnded) {
             isEnded = true;
-            budget.removeUpload(this);
+            openUploads.remove(this);
             context.space().cancelReservation(reservedBytes);
             deleteFileIfIdle();
             advance();

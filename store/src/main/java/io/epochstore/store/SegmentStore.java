@@ -21,8 +21,10 @@ import io.epochstore.store.index.BlobIndex;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.store.index.PartitionLog;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,7 +51,7 @@ public final class SegmentStore implements BlobStore {
     private final LockRecord lockRecord;
     private final Reclaimer reclaimer;
     private final Scrubber scrubber;
-    private final UploadBudget uploadBudget;
+    private final Set<LargeUpload> openUploads = new LinkedHashSet<>();
     private final byte[] recoveredMetadata;
     private byte[] metadata;
     private long metadataVersion;
@@ -99,7 +101,6 @@ public final class SegmentStore implements BlobStore {
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
         reclaimer.addRemovedCopies(recovered.unindexedFiles());
-        uploadBudget = new UploadBudget(2 * options.maxQueuedBytes());
     }
 
     /**
@@ -130,7 +131,7 @@ public final class SegmentStore implements BlobStore {
     public void close(Runnable callback) {
         DiskTasks tasks = context.tasks();
         tasks.drain(() -> commits.awaitWrites(() -> {
-            uploadBudget.abortUploads();
+            List.copyOf(openUploads).forEach(LargeUpload::abort);
             commits.close();
             handles.evictAll();
             checkpointSaver.requestSave();
@@ -240,7 +241,7 @@ public final class SegmentStore implements BlobStore {
     @Override
     public Upload beginUpload(Digest digest, long size) {
         checkWrite(size, Limits.MAX_BLOB_BYTES);
-        LargeUpload upload = new LargeUpload(context, commits, uploadBudget, uploadCount++, digest, size);
+        LargeUpload upload = new LargeUpload(context, commits, openUploads, uploadCount++, digest, size);
         upload.start();
         return upload;
     }

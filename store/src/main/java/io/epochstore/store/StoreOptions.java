@@ -9,7 +9,7 @@ import java.util.UUID;
  * @param nodeName stored and checked like {@code clusterId}
  * @param capacityBytes the most disk space that blobs may take, or {@link Long#MAX_VALUE}
  * @param segmentBytes the size at which a segment is sealed
- * @param maxQueuedBytes the limit of each of the append, upload and read queues
+ * @param maxQueuedBytes the limit of each of the append and read queues
  * @param maxOpenSegments the most segments that stay open for reading
  */
 public record StoreOptions(

@@ -1,6 +1,7 @@
 package io.epochstore.client.routing;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -40,12 +41,14 @@ public final class Peer {
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
+    private static final int UPLOAD_SLOT_COUNT = 8 * Limits.UPLOAD_WINDOW_CHUNKS;
 
     private final Router router;
     private final EventLoop loop;
     private final Transport transport;
     private final int nodeId;
     private final Endpoint endpoint;
+    private final TransferSlots uploadSlots;
     private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
     private int pendingReadCount;
@@ -66,6 +69,7 @@ public final class Peer {
         this.transport = transport;
         this.nodeId = nodeId;
         this.endpoint = endpoint;
+        uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             windows.put(trafficClass, new RequestWindow(loop));
         }
@@ -85,6 +89,11 @@ public final class Peer {
 
     public RequestWindow getWindow(TrafficClass trafficClass) {
         return Objects.requireNonNull(windows.get(trafficClass));
+    }
+
+    /** Returns the slots of the uploads to this node, each of which stands for one chunk of an upload's window. */
+    public TransferSlots getUploadSlots() {
+        return uploadSlots;
     }
 
     /** Sends a request that no window counts, and whose latency says nothing about the node. */

@@ -7,7 +7,7 @@ public enum TrafficClass {
     SMALL_READ,
     SMALL_WRITE,
     BULK_READ,
-    /** Blobs of up to one chunk. A larger upload limits its own chunks in flight. */
+    /** Blobs of up to one chunk. The chunks of a larger upload follow the node's grants instead. */
     BULK_WRITE;
 
     Lane getLane() {

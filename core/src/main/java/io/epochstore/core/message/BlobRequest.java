@@ -6,6 +6,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Lane;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A request of a client to a storage node. A node that is behind {@code epoch} catches up before it decides. */
@@ -77,8 +78,9 @@ public sealed interface BlobRequest extends Request {
     /**
      * Stages one chunk of a blob that is larger than {@link Limits#CHUNK_BYTES}. Every chunk but the last has that size,
      * and at most {@link Limits#UPLOAD_WINDOW_CHUNKS} chunks from the first unacknowledged one are in flight. Answered
-     * by {@link Response.Done}; for the last chunk, once the upload is verified and durable. Fails with {@code
-     * CONTENT_NEEDED} if the node has dropped the upload.
+     * by {@link Response.UploadWindow} once it is written; the last one, once the upload is verified and durable. Fails with
+     * {@code CONTENT_NEEDED} if the node has dropped the upload. A client sends only granted chunks. A node takes others too,
+     * such as forwarded ones, and opens the upload for a chunk of the first window.
      *
      * @param uploadId random and not 0
      */
@@ -129,4 +131,20 @@ public sealed interface BlobRequest extends Request {
      */
     @Tag(18)
     record ReportDamage(Digest digest) implements BlobRequest {}
+
+    /**
+     * Begins or resumes the upload of a blob that is larger than {@link Limits#CHUNK_BYTES}. Answered by {@link
+     * Response.UploadWindow} once the node grants some chunks, or after {@link #MAX_WAIT_NANOS} without a grant if other uploads
+     * are making progress. The upload keeps its position in the node's queue if the client then asks again.
+     *
+     * @param uploadId random and not 0
+     */
+    @Tag(19)
+    record OpenUpload(long uploadId, Digest digest, long size) implements Write {
+        public static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    }
+
+    /** Deletes what an upload has staged. Answered by {@link Response.Done}. */
+    @Tag(9)
+    record AbortUpload(long uploadId, Digest digest) implements Write {}
 }

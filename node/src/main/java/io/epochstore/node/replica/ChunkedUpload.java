@@ -57,6 +57,15 @@ public final class ChunkedUpload {
         return submittedBytes;
     }
 
+    /** Returns why the upload has failed, or {@code OK}. */
+    WriteResult getStatus() {
+        return upload.getStatus();
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     /** Whether all content is verified and durable. */
     public boolean isComplete() {
         return result == WriteResult.OK && writtenBytes == size;

@@ -28,9 +28,10 @@ final class EarlyChunks {
         this.context = context;
     }
 
-    void holdChunk(StageChunk chunk, Consumer<Response> responder) {
+    /** The count does not limit a chunk that {@code isGranted}, since its memory is reserved. */
+    void holdChunk(StageChunk chunk, boolean isGranted, Consumer<Response> responder) {
         var waiter = new Waiter(chunk, chunk.payload().retainUntil(responder));
-        if (waiters.size() >= MAX_COUNT) {
+        if (!isGranted && waiters.size() >= MAX_COUNT) {
             refuseChunk(waiter);
             return;
         }

@@ -23,7 +23,14 @@ final class ExpectedBlobs {
 
     /** A repeated request does not extend the time, so a client that never sends the content delays sync only once. */
     void addDigest(Digest digest) {
-        requestNanos.putIfAbsent(digest, loop.readNanos());
+        if (!requestNanos.containsKey(digest)) {
+            renewDigest(digest);
+        }
+    }
+
+    /** Records a request of an upload that is in progress. */
+    void renewDigest(Digest digest) {
+        requestNanos.putLast(digest, loop.readNanos());
         if (requestNanos.size() > MAX_COUNT) {
             requestNanos.pollFirstEntry();
         }

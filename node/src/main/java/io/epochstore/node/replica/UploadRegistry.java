@@ -2,10 +2,15 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.admission.Priority;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.WriteResult;
@@ -15,25 +20,45 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The large uploads that clients have staged on this node and not committed. */
+/** The large uploads that clients have opened on this node and not committed, and the one budget that limits them. */
 public final class UploadRegistry {
-    private static final int MAX_UPLOADS = 256;
+    /** Grants take up to three quarters of this. The rest bounds the open uploads, to between 4,096 and 16,384. */
+    private static final long BUDGET_BYTES = 96 << 20;
+
+    private static final long OPEN_UPLOAD_BYTES = 2048;
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long GRANT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
-    private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final class Entry {
+    /** Longer than silent clients can hold all grants. */
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final class Entry {
         final ChunkedUpload upload;
-        long lastChunkNanos;
+        final UploadGrant grant;
+        long lastActivityNanos;
 
-        Entry(ChunkedUpload upload) {
-            this.upload = upload;
+        /** The {@code OpenUpload} that waits for a grant. */
+        @Nullable
+        PendingOpen pendingOpen;
+
+        Entry(Digest digest, long size) {
+            upload = new ChunkedUpload(context.store(), digest, size);
+            grant = new UploadGrant(upload, budget, () -> answerGrant(this));
         }
     }
 
+    private record PendingOpen(Consumer<Response> responder, EventLoop.Timer timer) {}
+
     private final NodeContext context;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+    private final MemoryAccount openUploadAccount = budget.openAccount(Priority.INTERACTIVE);
     private final EarlyChunks earlyChunks;
     private final ExpectedBlobs expectedBlobs;
+
+    /** When any upload last got a grant or wrote a chunk. */
+    private long lastProgressNanos;
 
     public UploadRegistry(NodeContext context) {
         this.context = context;
@@ -42,7 +67,7 @@ public final class UploadRegistry {
     }
 
     public void start() {
-        context.loop().scheduleRepeating(IDLE_TIMEOUT_NANOS / 4, this::abortIdleUploads);
+        context.loop().scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkUploads);
     }
 
     static Failure describeFailure(LocalView view, WriteResult result) {
@@ -62,11 +87,7 @@ public final class UploadRegistry {
 
     /** Whether a client is sending {@code digest} now, so that sync need not fetch it. */
     public boolean isReceiving(Digest digest) {
-        long nowNanos = context.loop().readNanos();
-        return expectedBlobs.containsDigest(digest)
-                || entries.values().stream()
-                        .anyMatch(entry -> entry.upload.getDigest().equals(digest)
-                                && nowNanos - entry.lastChunkNanos < ACTIVE_NANOS);
+        return expectedBlobs.containsDigest(digest);
     }
 
     /** Records that a client was asked for the content of {@code digest}. */
@@ -74,68 +95,59 @@ public final class UploadRegistry {
         expectedBlobs.addDigest(digest);
     }
 
+    void openUpload(BlobRequest.OpenUpload request, Consumer<Response> responder) {
+        Failure refusal = findRefusal(request.uploadId(), request.digest(), request.size());
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        Entry entry = openEntry(request.uploadId(), request.digest(), request.size(), responder);
+        if (entry == null) {
+            return;
+        }
+        if (entry.grant.canProceed()) {
+            responder.accept(entry.grant.getWindow());
+            return;
+        }
+        answerQueuedOpen(entry);
+        entry.pendingOpen = new PendingOpen(
+                responder,
+                context.loop().schedule(BlobRequest.OpenUpload.MAX_WAIT_NANOS, () -> answerQueuedOpen(entry)));
+        entry.grant.requestWindow();
+    }
+
     void stageChunk(StageChunk chunk, Consumer<Response> responder) {
         Entry existing = entries.get(chunk.uploadId());
-        Failure refusal = findRefusal(chunk, existing == null ? null : existing.upload);
+        Failure refusal = findChunkRefusal(chunk, existing);
         if (refusal != null) {
             responder.accept(refusal);
             return;
         }
         if (chunk.offset() > (existing == null ? 0 : existing.upload.getNextOffset())) {
-            earlyChunks.holdChunk(chunk, responder);
+            boolean isGranted = existing != null
+                    && chunk.offset() < existing.grant.getWindow().grantedOffset();
+            earlyChunks.holdChunk(chunk, isGranted, responder);
             return;
         }
-        Entry entry = entries.computeIfAbsent(
-                chunk.uploadId(),
-                uploadId -> new Entry(new ChunkedUpload(context.store(), chunk.digest(), chunk.size())));
-        entry.lastChunkNanos = context.loop().readNanos();
+        Entry entry = openEntry(chunk.uploadId(), chunk.digest(), chunk.size(), responder);
+        if (entry == null) {
+            return;
+        }
+        entry.grant.recordArrival(chunk.offset());
         entry.upload.addChunk(chunk.offset(), chunk.payload(), result -> {
             if (result == WriteResult.OK) {
-                responder.accept(Response.DONE);
+                lastProgressNanos = context.loop().readNanos();
+                entry.lastActivityNanos = lastProgressNanos;
+                entry.grant.advanceWindow();
+                responder.accept(entry.grant.getWindow());
             } else {
-                entries.remove(chunk.uploadId(), entry);
+                removeEntry(chunk.uploadId(), entry);
                 responder.accept(describeFailure(context.view(), result));
             }
         });
         earlyChunks
                 .removeChunks(chunk.uploadId(), entry.upload.getNextOffset())
                 .forEach(successor -> stageChunk(successor.chunk(), successor.responder()));
-    }
-
-    private @Nullable Failure findRefusal(StageChunk chunk, @Nullable ChunkedUpload upload) {
-        LocalView view = context.view();
-        if (chunk.size() > Limits.MAX_BLOB_BYTES) {
-            return view.createFailure(
-                    ErrorCode.TOO_LARGE,
-                    "size=%d exceeds the limit of %d bytes".formatted(chunk.size(), Limits.MAX_BLOB_BYTES));
-        }
-        boolean isWellFormed = chunk.size() > Limits.CHUNK_BYTES
-                && chunk.offset() >= 0
-                && chunk.offset() < chunk.size()
-                && chunk.offset() % Limits.CHUNK_BYTES == 0
-                && chunk.payload().getLength() == ChunkedUpload.getChunkLength(chunk.size(), chunk.offset());
-        if (!isWellFormed
-                || (upload != null
-                        && (upload.getSize() != chunk.size()
-                                || !upload.getDigest().equals(chunk.digest())
-                                || !upload.isInWindow(chunk.offset())))) {
-            return view.createFailure(
-                    ErrorCode.INVALID_REQUEST,
-                    "invalid chunk of uploadId=%d: size=%d, offset=%d, length=%d"
-                            .formatted(
-                                    chunk.uploadId(),
-                                    chunk.size(),
-                                    chunk.offset(),
-                                    chunk.payload().getLength()));
-        }
-        if (upload == null && chunk.offset() / Limits.CHUNK_BYTES >= Limits.UPLOAD_WINDOW_CHUNKS) {
-            return view.createFailure(ErrorCode.CONTENT_NEEDED, "uploadId=%d was dropped".formatted(chunk.uploadId()));
-        }
-        if (upload == null && entries.size() >= MAX_UPLOADS) {
-            return view.createFailure(
-                    ErrorCode.OVERLOADED, "the node has its limit of %d uploads".formatted(MAX_UPLOADS));
-        }
-        return null;
     }
 
     /** Hands over the upload, if it is completely staged. */
@@ -147,23 +159,126 @@ public final class UploadRegistry {
                 || !entry.upload.getDigest().equals(digest)) {
             return null;
         }
-        entries.remove(uploadId);
+        removeEntry(uploadId, entry);
         return entry.upload;
     }
 
-    void abortUpload(long uploadId) {
-        Entry entry = entries.remove(uploadId);
+    public void abortUpload(long uploadId) {
+        Entry entry = entries.get(uploadId);
         if (entry != null) {
+            removeEntry(uploadId, entry);
             entry.upload.abort();
         }
     }
 
-    private void abortIdleUploads() {
+    /** Returns the upload, which is opened if it is new, and records a request for it. Returns null after a refusal. */
+    private @Nullable Entry openEntry(long uploadId, Digest digest, long size, Consumer<Response> responder) {
+        if (!entries.containsKey(uploadId) && !openUploadAccount.tryReserve(OPEN_UPLOAD_BYTES)) {
+            responder.accept(context.view()
+                    .createFailure(
+                            ErrorCode.OVERLOADED,
+                            "the node has uploadCount=%d open uploads".formatted(entries.size())));
+            return null;
+        }
+        Entry entry = entries.computeIfAbsent(uploadId, _ -> new Entry(digest, size));
+        WriteResult status = entry.upload.getStatus();
+        if (status != WriteResult.OK) {
+            abortUpload(uploadId);
+            responder.accept(describeFailure(context.view(), status));
+            return null;
+        }
+        entry.lastActivityNanos = context.loop().readNanos();
+        expectedBlobs.renewDigest(digest);
+        return entry;
+    }
+
+    private void removeEntry(long uploadId, Entry entry) {
+        if (entries.remove(uploadId, entry)) {
+            entry.grant.close();
+            openUploadAccount.release(OPEN_UPLOAD_BYTES);
+            answerOpen(entry, describeFailure(context.view(), WriteResult.ABORTED));
+        }
+    }
+
+    private void answerGrant(Entry entry) {
+        lastProgressNanos = context.loop().readNanos();
+        answerOpen(entry, entry.grant.getWindow());
+    }
+
+    /** An empty window extends the client's deadline, so it is sent only while the queue moves. */
+    private void answerQueuedOpen(Entry entry) {
+        answerOpen(
+                entry,
+                context.loop().readNanos() - lastProgressNanos < STALL_TIMEOUT_NANOS
+                        ? entry.grant.getWindow()
+                        : context.view().createFailure(ErrorCode.UNAVAILABLE, "no upload of the node makes progress"));
+    }
+
+    private void answerOpen(Entry entry, Response response) {
+        PendingOpen open = entry.pendingOpen;
+        if (open != null) {
+            entry.pendingOpen = null;
+            entry.lastActivityNanos = context.loop().readNanos();
+            open.timer().cancel();
+            open.responder().accept(response);
+        }
+    }
+
+    private @Nullable Failure findRefusal(long uploadId, Digest digest, long size) {
+        if (size > Limits.MAX_BLOB_BYTES) {
+            return context.view()
+                    .createFailure(
+                            ErrorCode.TOO_LARGE,
+                            "size=%d exceeds the limit of %d bytes".formatted(size, Limits.MAX_BLOB_BYTES));
+        }
+        Entry entry = entries.get(uploadId);
+        if (size <= Limits.CHUNK_BYTES
+                || (entry != null
+                        && (entry.upload.getSize() != size
+                                || !entry.upload.getDigest().equals(digest)))) {
+            return context.view()
+                    .createFailure(
+                            ErrorCode.INVALID_REQUEST,
+                            "uploadId=%d cannot have size=%d and digest=%s".formatted(uploadId, size, digest));
+        }
+        return null;
+    }
+
+    private @Nullable Failure findChunkRefusal(StageChunk chunk, @Nullable Entry entry) {
+        Failure refusal = findRefusal(chunk.uploadId(), chunk.digest(), chunk.size());
+        if (refusal != null) {
+            return refusal;
+        }
+        int length = chunk.payload().getLength();
+        boolean isWellFormed = chunk.offset() >= 0
+                && chunk.offset() < chunk.size()
+                && chunk.offset() % Limits.CHUNK_BYTES == 0
+                && length == ChunkedUpload.getChunkLength(chunk.size(), chunk.offset());
+        if (!isWellFormed || (entry != null && !entry.upload.isInWindow(chunk.offset()))) {
+            return context.view()
+                    .createFailure(
+                            ErrorCode.INVALID_REQUEST,
+                            "invalid chunk of uploadId=%d: size=%d, offset=%d, length=%d"
+                                    .formatted(chunk.uploadId(), chunk.size(), chunk.offset(), length));
+        }
+        if (entry == null && chunk.offset() / Limits.CHUNK_BYTES >= Limits.UPLOAD_WINDOW_CHUNKS) {
+            return context.view()
+                    .createFailure(ErrorCode.CONTENT_NEEDED, "uploadId=%d was dropped".formatted(chunk.uploadId()));
+        }
+        return null;
+    }
+
+    private void checkUploads() {
         long nowNanos = context.loop().readNanos();
-        entries.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue().lastChunkNanos > IDLE_TIMEOUT_NANOS)
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(this::abortUpload);
+        new LinkedHashMap<>(entries).forEach((uploadId, entry) -> {
+            long idleNanos = nowNanos - entry.lastActivityNanos;
+            if (idleNanos > IDLE_TIMEOUT_NANOS) {
+                abortUpload(uploadId);
+            } else if (idleNanos > GRANT_TIMEOUT_NANOS) {
+                entry.grant.revoke();
+            } else {
+                entry.grant.checkSpeed();
+            }
+        });
     }
 }

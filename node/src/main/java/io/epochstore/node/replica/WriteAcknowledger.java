@@ -9,13 +9,19 @@ import io.epochstore.core.message.Response.Stored;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.QueueShedder;
 import io.epochstore.store.WriteResult;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an admitted write after its fsync and its majority check (P9), which overlap. */
 public final class WriteAcknowledger {
+    /** Half of the timeout of a {@code Put}. */
+    private static final long TARGET_DISK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final QueueShedder diskQueue = new QueueShedder(TARGET_DISK_DELAY_NANOS);
     private final NodeContext context;
     private final MajorityCheck majorityCheck;
     private final LeaseKeeper lease;
@@ -35,9 +41,15 @@ public final class WriteAcknowledger {
         this.latencyListener = latencyListener;
     }
 
+    /** Whether a new write would wait for the disk until its client has given up. */
+    boolean shouldShedWrite() {
+        return diskQueue.shouldShed(context.loop().readNanos());
+    }
+
     /** Starts the majority check, and returns the callback for the store's result. */
     Consumer<WriteResult> beginAcknowledgment(long epoch, long size, boolean isPresent, Consumer<Response> responder) {
         var acknowledgment = new Acknowledgment(epoch, size, isPresent, responder);
+        diskQueue.recordEntry(acknowledgment.startNanos);
         acknowledgment.checkMajority(acknowledgment.startNanos);
         return acknowledgment;
     }
@@ -72,6 +84,7 @@ public final class WriteAcknowledger {
 
         @Override
         public void accept(WriteResult result) {
+            diskQueue.recordCompletion();
             if (result != WriteResult.OK) {
                 failure = UploadRegistry.describeFailure(context.view(), result);
             } else if (size <= Limits.MAX_INLINE_BYTES) {

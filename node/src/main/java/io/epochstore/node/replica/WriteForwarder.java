@@ -3,6 +3,7 @@ package io.epochstore.node.replica;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.BlobRequest.Write;
 import io.epochstore.core.message.ErrorCode;
@@ -31,6 +32,11 @@ public final class WriteForwarder {
     }
 
     public void forwardWrite(Write write, int timeoutMillis, Consumer<Response> responder) {
+        if (write instanceof BlobRequest.OpenUpload) {
+            // This node's grants pace the upload. Grants of all members would rarely be valid at the same time.
+            localHandler.handleRequest(write, responder);
+            return;
+        }
         ClusterMap map = context.view().findMap();
         if (map == null || !context.view().isRegistered() || !map.hasPlacement()) {
             responder.accept(context.view().createLagFailure(0));
@@ -49,7 +55,7 @@ public final class WriteForwarder {
         for (NodeInfo member : members) {
             // Every acknowledgment is a response on the wire, where the simulator checks it. A chunk has none.
             if (member.id() == selfId && write instanceof StageChunk) {
-                localHandler.handleRequest(write, tally);
+                localHandler.handleRequest(write, tally::acceptLocalResponse);
             } else {
                 context.transport()
                         .sendRequest(
@@ -68,11 +74,17 @@ public final class WriteForwarder {
         private int pendingCount;
         private int storedCount;
         private int presentCount;
+        private Response localResponse = Response.DONE;
         private @Nullable Response failure;
 
         Tally(int memberCount, Consumer<Response> responder) {
             this.pendingCount = memberCount;
             this.responder = responder;
+        }
+
+        void acceptLocalResponse(Response response) {
+            localResponse = response;
+            accept(response);
         }
 
         @Override
@@ -89,7 +101,7 @@ public final class WriteForwarder {
                         refusal.epoch() > 0 ? refusal : new Response.Failure(ErrorCode.UNAVAILABLE, refusal.message());
             }
             if (pendingCount == 0 && storedCount < ReplicaSet.WRITE_QUORUM) {
-                responder.accept(failure == null ? Response.DONE : failure);
+                responder.accept(failure == null ? localResponse : failure);
             }
         }
     }

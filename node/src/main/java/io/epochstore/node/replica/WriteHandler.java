@@ -3,17 +3,21 @@ package io.epochstore.node.replica;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.admission.Deadline;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.WriteResult;
 import io.epochstore.store.index.CopyState;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +51,7 @@ public final class WriteHandler {
                 && view.getSelf().isLive();
     }
 
-    public void handlePut(Put request, Consumer<Response> responder) {
+    public void handlePut(Put request, long deadlineNanos, Consumer<Response> responder) {
         Payload content = request.payload();
         if (content.getLength() > Limits.CHUNK_BYTES) {
             responder.accept(context.view()
@@ -55,13 +59,26 @@ public final class WriteHandler {
                             ErrorCode.TOO_LARGE,
                             "size=%d exceeds the limit of %d bytes for one message"
                                     .formatted(content.getLength(), Limits.CHUNK_BYTES)));
+        } else if (acknowledger.shouldShedWrite()) {
+            responder.accept(UploadRegistry.describeFailure(context.view(), WriteResult.OVERLOADED));
         } else if (content.getLength() <= Limits.MAX_INLINE_BYTES) {
             putVerified(request, Digest.compute(content.toArray()), content.retainUntil(responder));
         } else {
-            Consumer<Response> releasingResponder = content.retainUntil(responder);
-            context.loop()
-                    .offload(() -> Digest.compute(content), digest -> putVerified(request, digest, releasingResponder));
+            hashAndPut(request, deadlineNanos, content.retainUntil(responder));
         }
+    }
+
+    /** Drops a write that has expired in the queue of the workers. */
+    private void hashAndPut(Put request, long deadlineNanos, Consumer<Response> responder) {
+        EventLoop loop = context.loop();
+        loop.offload(
+                () -> Deadline.isExpired(deadlineNanos, loop.readNanos())
+                        ? Optional.<Digest>empty()
+                        : Optional.of(Digest.compute(request.payload())),
+                result -> result.ifPresentOrElse(
+                        digest -> putVerified(request, digest, responder),
+                        () -> responder.accept(context.view()
+                                .createFailure(ErrorCode.EXPIRED, "the write expired before it was hashed"))));
     }
 
     private void putVerified(Put request, Digest contentDigest, Consumer<Response> responder) {
@@ -123,13 +140,22 @@ public final class WriteHandler {
         }
     }
 
+    public void handleOpenUpload(BlobRequest.OpenUpload request, Consumer<Response> responder) {
+        admitStaging(responder, () -> uploads.openUpload(request, responder));
+    }
+
     public void handleStageChunk(StageChunk request, Consumer<Response> responder) {
+        admitStaging(responder, () -> uploads.stageChunk(request, responder));
+    }
+
+    /** Staging needs no epoch, but is refused early where its commit would be. */
+    private void admitStaging(Consumer<Response> responder, Runnable step) {
         if (majorityCheck.isMajorityUnreachable()) {
             responder.accept(majorityCheck.createFailure());
         } else if (!context.view().isRegistered()) {
             responder.accept(context.view().createLagFailure(0));
         } else {
-            uploads.stageChunk(request, responder);
+            step.run();
         }
     }
 

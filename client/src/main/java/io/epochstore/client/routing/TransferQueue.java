@@ -1,13 +1,13 @@
-package io.epochstore.client;
+package io.epochstore.client.routing;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 
 /** Starts transfers in the order of their arrival, while the weights of those in progress fit into a capacity. */
-final class TransferQueue {
+public final class TransferQueue {
     /** One transfer's entry. It can be acquired once. */
-    final class Permit {
+    public final class Permit {
         private final long weight;
         private boolean isHeld;
 
@@ -16,17 +16,17 @@ final class TransferQueue {
         }
 
         /** Runs {@code callback}, now or later, when the transfer may start. */
-        void acquire(Runnable callback) {
+        public void acquire(Runnable callback) {
             waiters.put(this, callback);
             startWaiters();
         }
 
-        boolean isHeld() {
+        public boolean isHeld() {
             return isHeld;
         }
 
         /** Ends the transfer or its wait. Further calls do nothing. */
-        void release() {
+        public void release() {
             waiters.remove(this);
             usedWeight -= isHeld ? weight : 0;
             isHeld = false;
@@ -39,12 +39,12 @@ final class TransferQueue {
     private long usedWeight;
     private boolean isStartingWaiters;
 
-    TransferQueue(long capacity) {
+    public TransferQueue(long capacity) {
         this.capacity = capacity;
     }
 
     /** A transfer whose {@code weight} exceeds the capacity runs alone. */
-    Permit createPermit(long weight) {
+    public Permit createPermit(long weight) {
         return new Permit(Math.min(weight, capacity));
     }
 
