@@ -163,6 +163,10 @@ class FollowerAppenderTest {
             assertThat(first).failsWithin(Duration.ofMillis(200));
             flush.complete(null);
 
+            await("the follower to store both entries from the retry alone")
+                    .atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> group.getLog(1).getFlushIndex() == 2);
+
             // A heartbeat that is late on a busy machine abandons the retry too. Only a third append can then commit.
             if (second.copy().completeOnTimeout(null, 10, TimeUnit.SECONDS).get() == null) {
                 group.setFilter(
