@@ -128,7 +128,9 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     public void observeCommit(LedgerState oldState, Command command, Transition transition) {
         for (NodeInfo node : transition.state().map().nodes()) {
             Long startNanos = node.state() == NodeState.RETIRED ? retireNanos.remove(node.id()) : null;
-            if (startNanos != null) {
+            NodeInfo old = oldState.map().findNode(node.id());
+            // An operator who has declared the node lost has given up its copies.
+            if (startNanos != null && old != null && old.state() != NodeState.RETIRED && !old.isLossDeclared()) {
                 checkRetirement(node, startNanos);
             }
         }

@@ -19,6 +19,10 @@ final class RecordInspector {
     /** The position of a blob's first record. */
     record Location(String fileName, int offset) {}
 
+    /** A header begins with a marker, which is odd unless a hole that ends in this header has erased it. */
+    private static final int MARKER_BYTES = 4;
+
+    private static final int CHECKED_BYTES = RecordFormat.HEADER_BYTES - MARKER_BYTES;
     private static final int SEQUENCE_OFFSET = 16;
     private static final int DIGEST_OFFSET = RecordFormat.HEADER_BYTES - Digest.BYTE_COUNT;
 
@@ -63,12 +67,12 @@ final class RecordInspector {
             int chunkIndex = environment.random.nextInt(RecordFormat.countChunks(size));
             int start = location.offset + (int) RecordFormat.getChunkPosition(chunkIndex);
             int byteIndex = environment.random.nextInt(
-                    RecordFormat.HEADER_BYTES + RecordFormat.getChunkLength(size, chunkIndex));
+                    MARKER_BYTES, RecordFormat.HEADER_BYTES + RecordFormat.getChunkLength(size, chunkIndex));
             disk.flipBit(
                     location.fileName, (long) (start + byteIndex) * Byte.SIZE + environment.random.nextInt(Byte.SIZE));
             if (byteIndex < RecordFormat.HEADER_BYTES) {
-                byte[] header = new byte[RecordFormat.HEADER_BYTES];
-                viewFile(location.fileName).get(start, header);
+                byte[] header = new byte[CHECKED_BYTES];
+                viewFile(location.fileName).get(start + MARKER_BYTES, header);
                 corruptHeaders.add(ByteBuffer.wrap(header));
             }
         }
@@ -101,9 +105,10 @@ final class RecordInspector {
             int start = location.offset + (int) RecordFormat.getChunkPosition(chunkIndex);
             int length = RecordFormat.getChunkLength(content.length, chunkIndex);
             ByteBuffer expected = ByteBuffer.wrap(content, chunkIndex * Limits.CHUNK_BYTES, length);
-            if (bytes.getLong(start + DIGEST_OFFSET) != digest.word0()
+            if (bytes.getInt(start) % 2 == 0
+                    || bytes.getLong(start + DIGEST_OFFSET) != digest.word0()
                     || (!corruptHeaders.isEmpty()
-                            && corruptHeaders.contains(bytes.slice(start, RecordFormat.HEADER_BYTES)))
+                            && corruptHeaders.contains(bytes.slice(start + MARKER_BYTES, CHECKED_BYTES)))
                     || !bytes.slice(start + RecordFormat.HEADER_BYTES, length).equals(expected)) {
                 return false;
             }

@@ -46,7 +46,8 @@ final class Convergence {
                         .map(machine -> machine + " is retired, and has not exited")
                         .findFirst())
                 .or(this::findUnreleasedCopy)
-                .or(this::findMissingCopy);
+                .or(this::findMissingCopy)
+                .or(this::findDamagedCopy);
     }
 
     private boolean isServing(NodeInfo node) {
@@ -77,6 +78,17 @@ final class Convergence {
             }
         }
         return Optional.empty();
+    }
+
+    /** A damaged copy must be found by the scrub, and then be repaired or declared lost. */
+    private Optional<String> findDamagedCopy() {
+        return cluster.streamNodes()
+                .filter(node -> node.state() == NodeState.ACTIVE)
+                .map(node -> cluster.getMachine(node.name()))
+                .flatMap(machine -> machine.getDirectory().listIndexedDigests().stream()
+                        .filter(digest -> !machine.getDirectory().hasIntactCopy(digest))
+                        .map(digest -> "%s has a damaged copy of %s".formatted(machine, digest)))
+                .findFirst();
     }
 
     private Optional<String> findUnreleasedCopy() {
