@@ -1,7 +1,10 @@
 package io.epochstore.core;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.io.EOFException;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -33,7 +36,7 @@ public final class Payload {
 
     private @Nullable FileRange range;
 
-    /** Creates a payload that can only be sent, and only to a {@link FileRange.Sink}. */
+    /** Creates a payload that can only be loaded, or sent to a {@link FileRange.Sink}. */
     public Payload(FileRange range) {
         this.range = range;
         length = range.length();
@@ -68,6 +71,31 @@ public final class Payload {
     /** Returns the checksum that must travel with a verified file range, or null for any other payload. */
     public @Nullable Integer findRangeChecksum() {
         return range == null ? null : range.checksum();
+    }
+
+    /** Returns the content in memory, with a reference that the caller releases. Only a file range is copied. */
+    public Payload loadContent() throws IOException {
+        if (range == null) {
+            return retain();
+        }
+        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(length, length);
+        try {
+            while (buffer.isWritable()) {
+                long position = range.position() + buffer.writerIndex();
+                if (buffer.writeBytes(range.channel(), position, buffer.writableBytes()) < 0) {
+                    throw new EOFException("the file ends before position=" + position);
+                }
+            }
+            Payload content = new Payload(List.of(buffer));
+            Integer expectedChecksum = range.checksum();
+            if (expectedChecksum != null && expectedChecksum != content.computeChecksum()) {
+                throw new IOException(
+                        "the range at position=%d has changed since it was verified".formatted(range.position()));
+            }
+            return content.retain();
+        } finally {
+            buffer.release();
+        }
     }
 
     /** Returns a view of {@code sliceLength} bytes from {@code offset}, which is borrowed from this payload. */
