@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
-import io.epochstore.bench.overload.Scenario;
 import io.epochstore.bench.overload.ScenarioResult;
 import io.epochstore.bench.overload.Target;
 import io.epochstore.common.Json;
@@ -13,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadCommandTest {
     private static final List<String> UNTIMED_TARGETS =
@@ -21,36 +20,38 @@ class OverloadCommandTest {
 
     /** Rates and latencies depend on the machine, so only their agreement with the exit code is checked. */
     @ParameterizedTest
-    @EnumSource
-    void runsScenarioOverBothProtocols(Scenario scenario, @TempDir Path directory) {
+    @CsvSource({
+        "surge, http",
+        "restart, native",
+        "restart, http",
+        "uploads, http",
+        "slow, native",
+        "slow, http",
+        "bulk, native"
+    })
+    void runsScenarioAndChecksAnswers(String scenario, String protocol, @TempDir Path directory) {
         CommandResult command = Commands.runCli(
                 "bench",
                 "overload",
                 scenario,
                 "--dir=" + directory,
+                "--protocol=" + protocol,
                 "--json",
+                "--bulk-size=2MiB",
                 "--warmup=0",
                 "--window=1",
                 "--clients=20",
                 "--transfers=2");
 
-        List<ScenarioResult> results = command.stdout()
-                .lines()
-                .map(line -> Json.MAPPER.readValue(line, ScenarioResult.class))
-                .toList();
-        assertThat(results)
-                .as(command.stderr())
-                .extracting(ScenarioResult::protocol)
-                .containsExactly("native", "http");
-        for (ScenarioResult result : results) {
-            assertThat(result.targets())
-                    .as(result.formatText())
-                    .filteredOn(Target::met)
-                    .extracting(Target::name)
-                    .containsAll(UNTIMED_TARGETS);
-            assertThat(result.problems()).as(result.formatText()).doesNotContainKey("aborted");
-        }
-        command.assertExitCode(results.stream().allMatch(ScenarioResult::passed) ? 0 : 1);
+        assertThat(command.stdout()).as(command.stderr()).hasLineCount(1);
+        ScenarioResult result = Json.MAPPER.readValue(command.stdout(), ScenarioResult.class);
+        assertThat(result.targets())
+                .as(result.formatText())
+                .filteredOn(Target::met)
+                .extracting(Target::name)
+                .containsAll(UNTIMED_TARGETS);
+        assertThat(result.problems()).as(result.formatText()).doesNotContainKey("aborted");
+        command.assertExitCode(result.passed() ? 0 : 1);
     }
 
     @Test

@@ -48,20 +48,25 @@ public record BlobContent(long key, long size) {
 
     /** Whether {@code bytes} equal the content from {@code offset}. Allocates nothing. */
     public boolean matchesBytes(long offset, byte[] bytes) {
+        return matchesBytes(offset, bytes, bytes.length);
+    }
+
+    /** Whether the first {@code length} of {@code bytes} equal the content from {@code offset}. */
+    public boolean matchesBytes(long offset, byte[] bytes, int length) {
         long difference = 0;
         int index = 0;
-        for (; index < bytes.length && (offset + index) % Long.BYTES != 0; index++) {
+        for (; index < length && (offset + index) % Long.BYTES != 0; index++) {
             difference |= bytes[index] ^ computeByte(offset + index);
         }
-        while (index <= bytes.length - Long.BYTES) {
-            int wordCount = Math.min(INCREMENTS.length, (bytes.length - index) / Long.BYTES);
+        while (index <= length - Long.BYTES) {
+            int wordCount = Math.min(INCREMENTS.length, (length - index) / Long.BYTES);
             difference |= compareBlock(computeState(key, (offset + index) / Long.BYTES), bytes, index, wordCount);
             index += wordCount * Long.BYTES;
         }
-        for (; index < bytes.length; index++) {
+        for (; index < length; index++) {
             difference |= bytes[index] ^ computeByte(offset + index);
         }
-        return difference == 0 && offset + bytes.length <= size;
+        return difference == 0 && offset + length <= size;
     }
 
     /** Hashes the content in bounded memory. */

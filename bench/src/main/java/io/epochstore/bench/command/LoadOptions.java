@@ -3,6 +3,7 @@ package io.epochstore.bench.command;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.run.Generator;
 import io.epochstore.bench.run.Protocol;
+import io.epochstore.core.settings.Unit;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ public final class LoadOptions {
                 .orElseThrow(() -> new BenchException(
                         "unknown %s '%s', expected one of %s",
                         kind, name, Arrays.toString(constants).toLowerCase(Locale.ROOT)));
+    }
+
+    static long parseSize(String option, String text) {
+        try {
+            return Unit.BYTES.parseValue(text);
+        } catch (IllegalArgumentException e) {
+            throw new BenchException("%s: %s", option, String.valueOf(e.getMessage()));
+        }
     }
 
     public Protocol getProtocol() {

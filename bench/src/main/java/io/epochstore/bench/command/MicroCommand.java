@@ -1,6 +1,5 @@
 package io.epochstore.bench.command;
 
-import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.load.BlobSet;
@@ -20,7 +19,6 @@ import io.epochstore.bench.workload.Phase;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.common.Json;
 import io.epochstore.core.Limits;
-import io.epochstore.core.settings.Unit;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
@@ -159,7 +157,7 @@ public final class MicroCommand extends SupervisedCommand {
             throws InterruptedException {
         long maxPutCount = Math.max(
                 1,
-                parseSize("--max-write", maxWrite)
+                LoadOptions.parseSize("--max-write", maxWrite)
                         / Math.max(1, context.catalog().getMaxSize()));
         ThroughputBenchmark throughput = new ThroughputBenchmark(context, monitor, concurrency, maxPutCount);
         if (warmupSeconds > 0
@@ -178,7 +176,7 @@ public final class MicroCommand extends SupervisedCommand {
                             throughput.measureThroughput(mode.getKey(), createPhase(mode, durationSeconds)),
                             supervisor);
                 case STREAM ->
-                    StreamBenchmark.measureStream(context, monitor, parseSize("--stream-size", streamSize))
+                    StreamBenchmark.measureStream(context, monitor, LoadOptions.parseSize("--stream-size", streamSize))
                             .forEach(measurement -> printMeasurement(measurement, supervisor));
                 case DRAIN, REPAIR -> printMeasurement(movement.measureMovement(mode), supervisor);
             }
@@ -192,10 +190,11 @@ public final class MicroCommand extends SupervisedCommand {
 
     /** Validates the options, and returns the workload that describes the cluster and the preload. */
     private Workload createWorkload() {
-        long blobBytes = parseSize("--size", size);
+        long blobBytes = LoadOptions.parseSize("--size", size);
         LoadOptions.checkRange("--size", blobBytes, 0, Limits.MAX_BLOB_BYTES);
-        LoadOptions.checkRange("--stream-size", parseSize("--stream-size", streamSize), 0, Limits.MAX_BLOB_BYTES);
-        LoadOptions.checkRange("--max-write", parseSize("--max-write", maxWrite), 1, Long.MAX_VALUE);
+        LoadOptions.checkRange(
+                "--stream-size", LoadOptions.parseSize("--stream-size", streamSize), 0, Limits.MAX_BLOB_BYTES);
+        LoadOptions.checkRange("--max-write", LoadOptions.parseSize("--max-write", maxWrite), 1, Long.MAX_VALUE);
         LoadOptions.checkRange("--concurrency", concurrency, 1, 1_000_000);
         LoadOptions.checkRange("--zipf", zipfExponent, 0, 100);
         LoadOptions.checkRange("--hot-fraction", hotFraction, 0, 1);
@@ -223,13 +222,5 @@ public final class MicroCommand extends SupervisedCommand {
         double putFraction = mode == MicroMode.PUT ? 1 : mode == MicroMode.MIX ? MIX_PUT_FRACTION : 0;
         Phase.ReadChoice reads = new Phase.ReadChoice(0, 0, hotFraction, hotFraction > 0 ? 1 : 0, 0, zipfExponent);
         return new Phase(seconds, 0, putFraction, mode == MicroMode.EXISTS ? 0 : 1 - putFraction, batchSize, 0, reads);
-    }
-
-    private static long parseSize(String option, String text) {
-        try {
-            return Unit.BYTES.parseValue(text);
-        } catch (IllegalArgumentException e) {
-            throw new BenchException("%s: %s", option, String.valueOf(e.getMessage()));
-        }
     }
 }

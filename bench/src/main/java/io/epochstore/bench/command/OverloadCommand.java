@@ -7,6 +7,7 @@ import io.epochstore.bench.overload.ScenarioRun;
 import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.run.TemporaryCluster;
 import io.epochstore.common.Json;
+import io.epochstore.core.Limits;
 import io.epochstore.launcher.ClusterOptions;
 import java.io.IOException;
 import java.util.List;
@@ -65,6 +66,9 @@ public final class OverloadCommand extends SupervisedCommand {
     @Option(names = "--upload-clients", paramLabel = "N", description = "Clients that share the simultaneous uploads.")
     private int uploadClientCount = 100;
 
+    @Option(names = "--bulk-size", paramLabel = "SIZE", description = "The size of each blob in the scenario bulk.")
+    private String bulkSize = "32MiB";
+
     @Mixin
     private ServerOptions servers = new ServerOptions();
 
@@ -87,7 +91,12 @@ public final class OverloadCommand extends SupervisedCommand {
                 Math.clamp(servers.confineGenerator(supervisor) - 1, 2, MAX_THREAD_COUNT),
                 LoadOptions.checkRange("--clients", restartClientCount, 1, 25_000),
                 LoadOptions.checkRange("--transfers", transferCount, 2, 10_000),
-                LoadOptions.checkRange("--upload-clients", uploadClientCount, 1, 10_000));
+                LoadOptions.checkRange("--upload-clients", uploadClientCount, 1, 10_000),
+                LoadOptions.checkRange(
+                        "--bulk-size",
+                        LoadOptions.parseSize("--bulk-size", bulkSize),
+                        Limits.CHUNK_BYTES,
+                        Limits.MAX_BLOB_BYTES));
         boolean hasPassed = true;
         for (int run = 0; run < runCount; run++) {
             for (Scenario scenario : scenarios) {

@@ -121,6 +121,6 @@ final class RemoteOptions {
     }
 
     private @Nullable SSLContext findSslContext() {
-        return caFile == null ? null : TrustedCertificates.createSslContext(caFile);
+        return caFile == null ? null : TrustedCertificates.createAdminSslContext(caFile);
     }
 }

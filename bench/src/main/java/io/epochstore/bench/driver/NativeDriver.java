@@ -1,9 +1,9 @@
 package io.epochstore.bench.driver;
 
 import io.epochstore.bench.blob.BlobContent;
-import io.epochstore.client.BlobSink;
 import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
+import io.epochstore.client.ChunkSink;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
@@ -12,8 +12,11 @@ import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -48,14 +51,14 @@ public final class NativeDriver implements BlobDriver {
                 handler.accept(result instanceof Failed failed ? convertFailure(failed) : Reply.NOT_FOUND);
             }
         };
-        if (verifier.getExpectedSize() <= Limits.CHUNK_BYTES) {
+        if (verifier.getExpectedSize() <= Limits.MAX_INLINE_BYTES) {
             client.get(digest, callback);
         } else {
-            BlobSink sink = (bytes, onWritten) -> {
-                verifier.acceptBytes(bytes);
+            ChunkSink sink = (payload, onWritten) -> {
+                verifier.acceptPayload(payload);
                 onWritten.accept(null);
             };
-            client.download(digest, 0, Long.MAX_VALUE, sink, callback);
+            client.stream(digest, 0, Long.MAX_VALUE, sink, callback);
         }
     }
 
@@ -93,7 +96,22 @@ public final class NativeDriver implements BlobDriver {
 
         @Override
         public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-            loop.offload(() -> new ChunkResult.Chunk(content.generateBytes(offset, length)), callback);
+            loop.offload(() -> generateChunk(offset, length), buffer -> {
+                try {
+                    callback.accept(new ChunkResult.Chunk(new Payload(List.of(buffer))));
+                } finally {
+                    buffer.release();
+                }
+            });
+        }
+
+        private ByteBuf generateChunk(long offset, int length) {
+            ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(length, length);
+            while (buffer.isWritable()) {
+                int partLength = Math.min(buffer.writableBytes(), Limits.MAX_INLINE_BYTES);
+                buffer.writeBytes(content.generateBytes(offset + buffer.writerIndex(), partLength));
+            }
+            return buffer;
         }
     }
 }

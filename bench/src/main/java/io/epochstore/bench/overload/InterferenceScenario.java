@@ -19,7 +19,6 @@ final class InterferenceScenario {
     private static final int SLOW_BYTES_PER_SECOND = 32 << 10;
     private static final int SLOW_RAMP_WINDOW_COUNT = 3;
     private static final int MAX_SLOW_PRELOAD_COUNT = 64;
-    private static final int BULK_BLOB_BYTES = 32 << 20;
     private static final int MAX_BULK_CLIENT_COUNT = 8;
 
     private final ScenarioContext context;
@@ -63,7 +62,7 @@ final class InterferenceScenario {
     }
 
     void runBulkTransfers() {
-        BlobTransfers transfers = new BlobTransfers(context, BULK_BLOB_BYTES);
+        BlobTransfers transfers = new BlobTransfers(context, options.bulkBlobBytes());
         int clientCount = Math.min(options.transferCount(), MAX_BULK_CLIENT_COUNT);
         List<KnownBlob> blobs = transfers.preloadBlobs(clientCount);
         List<ClientInstance> clients =

@@ -18,7 +18,8 @@ public record ScenarioOptions(
         int threadCount,
         int restartClientCount,
         int transferCount,
-        int uploadClientCount) {
+        int uploadClientCount,
+        long bulkBlobBytes) {
     /** With three nodes, each holds every blob. */
     public static final Workload.ClusterShape CLUSTER_SHAPE = new Workload.ClusterShape(3, 3, 1, Map.of());
 }

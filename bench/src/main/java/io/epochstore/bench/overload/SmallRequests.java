@@ -69,8 +69,9 @@ final class SmallRequests {
         }
     }
 
-    /** Returns the operations per second of a closed loop. */
+    /** Returns the operations per second of a closed loop, after an untimed one in which HTTP clients connect. */
     double measureRate(int concurrency, double seconds) {
+        runClosedLoop(concurrency, seconds / 5);
         Measurement measurement = runClosedLoop(concurrency, seconds);
         context.logProgress(measurement.formatText());
         return Objects.requireNonNull(measurement.figures().get("ops_per_s"));
