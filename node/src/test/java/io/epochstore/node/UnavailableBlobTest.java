@@ -11,6 +11,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
+import io.epochstore.core.message.SyncRequest.PullLogs;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -95,6 +96,18 @@ class UnavailableBlobTest extends NodeTestBase {
 
         publish(new Assignment(
                 ReplicaSet.create(List.of(3, 1, 2), epoch, 0), List.of(previous), List.of(), List.of(), 0));
+
+        assertThat(awaitReportedDigests()).isEmpty();
+    }
+
+    @Test
+    void stopsReportingABlobThatASourceRecoversAlthoughNoPullListsIt() {
+        network.setMessageFilter((_, _, message) -> message instanceof PullLogs);
+        failFetch(List.of(DIGEST));
+        assertThat(awaitReportedDigests()).containsExactly(DIGEST);
+
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        scheduler.runFor(Duration.ofSeconds(8));
 
         assertThat(awaitReportedDigests()).isEmpty();
     }

@@ -233,7 +233,7 @@ final class BlobFetcher {
             }
             for (LogPage.Entry entry : lacking) {
                 if (context.store().getCopyState(entry.digest()) != CopyState.PENDING) {
-                    unavailableBlobs.recordFailedFetch(entry.digest(), startNanos);
+                    unavailableBlobs.recordFailedFetch(entry, startNanos);
                 }
             }
         }

@@ -46,8 +46,10 @@ final class DamageRepairer {
         ClusterMap map = context.view().findMap();
         if (map != null) {
             Map<Integer, List<LogPage.Entry>> copiesByPartition = new TreeMap<>();
-            for (LogPage.Entry copy : listDueCopies()) {
-                extendBackoff(copy.digest());
+            List<LogPage.Entry> entries = new ArrayList<>(listDueCopies());
+            entries.forEach(copy -> extendBackoff(copy.digest()));
+            entries.addAll(unavailableBlobs.beginRecheck());
+            for (LogPage.Entry copy : entries) {
                 copiesByPartition
                         .computeIfAbsent(map.getPartition(copy.digest()), _ -> new ArrayList<>())
                         .add(copy);

@@ -1,6 +1,7 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeHealth;
@@ -9,9 +10,11 @@ import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.index.CopyState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -26,20 +29,28 @@ final class UnavailableBlobs {
     private static final int MAX_DIGESTS = 64;
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** The time in which the holders apply a declaration. Until then their logs may still list the blob. */
     private static final long DECLARATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A failed fetch, which is evidence only about the holders that were {@code UP}. */
-    private record Failure(long timeNanos, List<NodeInfo> holders) {}
+    private record Failure(LogPage.Entry entry, long timeNanos, List<NodeInfo> holders) {}
 
     private final NodeContext context;
     private final Map<Digest, Failure> failuresByDigest = new LinkedHashMap<>();
     private final Map<Digest, Long> declarationNanosByDigest = new HashMap<>();
     private final List<IntConsumer> discardListeners = new ArrayList<>();
+
+    /** The digests whose next failed fetch is only a recheck, which must not postpone the expiry. */
+    private final Set<Digest> recheckedDigests = new HashSet<>();
+
+    private long lastRecheckNanos;
     private long knownEpoch;
 
     UnavailableBlobs(NodeContext context) {
         this.context = context;
+        lastRecheckNanos = context.loop().readNanos();
         context.view().addListener(this::applyDeclarations);
     }
 
@@ -61,14 +72,17 @@ final class UnavailableBlobs {
     }
 
     /** Records that every holder that is {@code UP} has answered a fetch, and none with an intact copy. */
-    void recordFailedFetch(Digest digest, long fetchStartNanos) {
+    void recordFailedFetch(LogPage.Entry entry, long fetchStartNanos) {
+        Digest digest = entry.digest();
         Long declarationNanos = declarationNanosByDigest.get(digest);
+        boolean isRecheck = recheckedDigests.remove(digest);
         if (discardIfDeclaredLost(digest)
+                || isRecheck
                 || (declarationNanos != null && fetchStartNanos - declarationNanos < DECLARATION_DELAY_NANOS)) {
             return;
         }
         if (failuresByDigest.size() < MAX_DIGESTS || failuresByDigest.containsKey(digest)) {
-            failuresByDigest.put(digest, new Failure(context.loop().readNanos(), listUpHolders(digest)));
+            failuresByDigest.put(digest, new Failure(entry, context.loop().readNanos(), listUpHolders(digest)));
         }
     }
 
@@ -99,6 +113,26 @@ final class UnavailableBlobs {
                 .removeIf(entry -> nowNanos - entry.getValue().timeNanos() > EXPIRY_NANOS
                         || isOutdated(entry.getKey(), entry.getValue()));
         return List.copyOf(failuresByDigest.keySet());
+    }
+
+    /**
+     * Returns the reported blobs that are due to be fetched again. A source's read error can be transient, and sync does not
+     * retry a blob while the log that listed it is unreachable.
+     */
+    List<LogPage.Entry> beginRecheck() {
+        long nowNanos = context.loop().readNanos();
+        if (nowNanos - lastRecheckNanos < RECHECK_INTERVAL_NANOS) {
+            return List.of();
+        }
+        lastRecheckNanos = nowNanos;
+        List<LogPage.Entry> entries = failuresByDigest.values().stream()
+                .filter(failure -> nowNanos - failure.timeNanos() >= RECHECK_INTERVAL_NANOS / 2)
+                .map(Failure::entry)
+                .filter(entry -> context.store().getCopyState(entry.digest()) == CopyState.ABSENT)
+                .toList();
+        recheckedDigests.clear();
+        entries.forEach(entry -> recheckedDigests.add(entry.digest()));
+        return entries;
     }
 
     private boolean isOutdated(Digest digest, Failure failure) {
