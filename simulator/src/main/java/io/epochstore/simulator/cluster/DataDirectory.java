@@ -1,6 +1,7 @@
 package io.epochstore.simulator.cluster;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.ReclaimPolicy;
 import io.epochstore.store.SegmentStore;
@@ -13,12 +14,14 @@ import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -130,7 +133,7 @@ public final class DataDirectory {
 
     /** Deletes the file that holds the blob's record, and the summary that lists it. No store may be open. */
     public void deleteFileOf(Digest digest) {
-        RecordInspector.Location location = records.findIntactRecord(digest);
+        RecordInspector.Location location = records.findNewestRecord(digest);
         if (location != null) {
             applyDamage(environment.contents.keySet(), () -> deleteWithSummary(location.fileName()));
         }
@@ -235,7 +238,7 @@ public final class DataDirectory {
     private void applyDamage(Collection<Digest> candidates, Runnable damage) {
         Map<Digest, Long> sequences = new LinkedHashMap<>();
         for (Digest digest : candidates) {
-            RecordInspector.Location location = records.findIntactRecord(digest);
+            RecordInspector.Location location = records.findNewestRecord(digest);
             if (location != null) {
                 sequences.put(digest, records.readSequence(location));
             }
@@ -266,10 +269,18 @@ public final class DataDirectory {
         }
     }
 
-    /** Returns a bound on the sequences that the checkpoint lists. Reads a clone, on which no injected fault acts. */
+    /** Returns a bound on the sequences that the durable checkpoint lists. Reads a copy, which has no faults. */
     private long readSequenceLimit() throws IOException {
         SimulatedDisk clone = new SimulatedDisk(environment.scheduler.splitRandom());
-        clone.restoreSnapshot(disk.takeSnapshot());
+        for (String name : disk.listFiles()) {
+            if (name.startsWith(FileNames.CHECKPOINT)) {
+                ByteBuffer durable = Objects.requireNonNull(disk.viewDurableBytes(name));
+                try (DiskFile file = clone.openOrCreateFile(name)) {
+                    file.write(
+                            0, ByteBuffer.allocate(durable.limit()).put(durable).array());
+                }
+            }
+        }
         byte[] bytes = new MirroredFile(clone, FileNames.CHECKPOINT).load();
         return bytes == null ? 0 : Checkpoint.decode(bytes).sequenceLimit();
     }

@@ -46,6 +46,12 @@ final class RecordInspector {
         if (cached != null && isIntact(cached, digest)) {
             return cached;
         }
+        return findNewestRecord(digest);
+    }
+
+    /** An older record of the blob is one that was released or replaced. */
+    @Nullable
+    Location findNewestRecord(Digest digest) {
         for (String fileName : disk.listFiles().reversed()) {
             Location location = searchFile(fileName, digest);
             if (location != null) {
