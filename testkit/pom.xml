@@ -7,13 +7,18 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>epochstore-testkit</artifactId>
-  <description>Simulated time, network and disk for deterministic tests.</description>
+  <description>Simulated time, network and disk for deterministic tests, and the check for buffer leaks.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.epochstore</groupId>
       <artifactId>epochstore-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>
