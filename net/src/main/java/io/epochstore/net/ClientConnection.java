@@ -1,30 +1,28 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.Payload;
+import io.epochstore.core.admission.RequestTiming;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.ServerSession;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requesting end of one TCP connection. It accepts requests while it connects, and is never reopened. */
 final class ClientConnection extends FramedConnection {
-    static final long MAX_UNSENT_BYTES = 32 << 20;
+    static final long MAX_UNSENT_BYTES = 64 << 20;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -46,13 +44,17 @@ final class ClientConnection extends FramedConnection {
     /** How long a connection may stay silent after a request has timed out. TCP would wait for minutes. */
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** A TLS handshake may wait in the server's queue, and a new connection would only join its end. */
+    private static final long TLS_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int READ_AHEAD_BYTES = 4 << 20;
 
     private final NettyTransport transport;
     private final Endpoint target;
     private final PendingRequests pendingRequests = new PendingRequests();
     private final Handshake.Hello hello;
+    private final ReconnectBackoff backoff;
+    private final Runnable loopCloseListener = () -> close(ErrorCode.UNREACHABLE, "the event loop is closed");
 
     /** One for each older version that this process supports. Empty once the server has selected a version. */
     private final List<FallbackQueue> fallbackQueues = new ArrayList<>();
@@ -60,8 +62,10 @@ final class ClientConnection extends FramedConnection {
     private Codec<Request> requestCodec = Request.CODEC;
     private Codec<Response> responseCodec = Response.CODEC;
 
-    /** How long requests fail without a new attempt after this connection closes; 0 once it is established. */
+    /** How long requests fail without a new attempt after this connection has closed. */
     private long backoffNanos;
+
+    private boolean isEstablished;
 
     /** Null without TLS. Called once the TLS handshake is complete. */
     private volatile @Nullable Supplier<ServerSession> serverIdentifier;
@@ -82,15 +86,13 @@ final class ClientConnection extends FramedConnection {
             NettyEventLoop loop,
             NettyTransport transport,
             Endpoint target,
-            Lane lane,
             Handshake.Hello hello,
             @Nullable ClientConnection predecessor) {
-        super(loop, lane == Lane.STREAM);
+        super(loop);
         this.transport = transport;
         this.target = target;
         this.hello = hello;
-        backoffNanos = Math.clamp(
-                predecessor == null ? 0 : 2 * predecessor.backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        backoff = predecessor == null ? new ReconnectBackoff() : predecessor.backoff;
     }
 
     void connect(@Nullable ClientCredentials credentials) {
@@ -99,7 +101,8 @@ final class ClientConnection extends FramedConnection {
             fallbackQueues.add(new FallbackQueue(version));
         }
         if (writeHello(ownVersion.maxVersion())) {
-            loop.resolveAddress(target, address -> openSocket(address, credentials));
+            loop.addCloseListener(loopCloseListener);
+            resolveTarget(address -> loop.execute(() -> openSocket(address, credentials)));
         } else {
             close(ErrorCode.TOO_LARGE, "the token and name exceed %d bytes".formatted(Handshake.MAX_FRAME_BYTES));
         }
@@ -112,7 +115,7 @@ final class ClientConnection extends FramedConnection {
 
     /** Whether the connection closed so long ago that its backoff can be forgotten. */
     boolean isExpired(long nowNanos) {
-        return isClosed() && nowNanos - closeNanos >= 2 * MAX_BACKOFF_NANOS;
+        return isClosed() && nowNanos - closeNanos >= 2 * ReconnectBackoff.MAX_NANOS;
     }
 
     /** Marks the connection as one whose timeouts need frequent checks, and returns whether it was unmarked. */
@@ -147,16 +150,16 @@ final class ClientConnection extends FramedConnection {
         }
         lastRequestNanos = nowNanos;
         long requestId = pendingRequests.addRequest(handler, nowNanos + timeoutNanos);
-        Failure failure = writeRequest(requestId, request);
+        Failure failure = writeRequest(requestId, RequestTiming.encodeTiming(nowNanos, timeoutNanos), request);
         if (failure != null) {
             pendingRequests.removeRequest(requestId);
         }
         return failure;
     }
 
-    private @Nullable Failure writeRequest(long requestId, Request request) {
+    private @Nullable Failure writeRequest(long requestId, long timing, Request request) {
         try {
-            if (!writeFrame(requestId, requestCodec, request, Limits.MAX_REQUEST_FRAME_BYTES)) {
+            if (!writeFrame(requestId, timing, requestCodec, request, Limits.MAX_REQUEST_FRAME_BYTES)) {
                 return createFailure(
                         ErrorCode.TOO_LARGE, "the request exceeds %d bytes".formatted(Limits.MAX_REQUEST_FRAME_BYTES));
             }
@@ -164,7 +167,7 @@ final class ClientConnection extends FramedConnection {
             return createFailure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage()));
         }
         for (int index = 0; index < fallbackQueues.size(); index++) {
-            fallbackQueues.get(index).addRequest(requestId, request);
+            fallbackQueues.get(index).addRequest(requestId, timing, request);
         }
         return null;
     }
@@ -177,12 +180,13 @@ final class ClientConnection extends FramedConnection {
                 isSilent = true;
                 firstTimeoutNanos = nowNanos;
             }
-            failRequests(expired, createFailure(ErrorCode.TIMEOUT, "no response within the timeout"));
+            failRequests(expired, createTimeoutFailure());
         }
         if (server != null && acceptCheck(server.checkCredentials())) {
             isDraining = server.isOutdated(nowNanos);
         }
-        if (isSilent && nowNanos - firstTimeoutNanos >= SILENCE_TIMEOUT_NANOS) {
+        long silenceTimeoutNanos = isInTlsHandshake() ? TLS_SILENCE_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
+        if (isSilent && nowNanos - firstTimeoutNanos >= silenceTimeoutNanos) {
             close(ErrorCode.UNREACHABLE, "the connection is silent");
         } else if (pendingRequests.getCount() == 0
                 && (isDraining || nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS)) {
@@ -195,6 +199,8 @@ final class ClientConnection extends FramedConnection {
             Failure failure = createFailure(code, message);
             closeFailure = failure;
             closeNanos = loop.readNanos();
+            backoffNanos = backoff.drawDelayNanos(loop.getRandom(), isInTlsHandshake());
+            loop.removeCloseListener(loopCloseListener);
             closeSocket();
             clearFallbackQueues();
             failRequests(pendingRequests.removeAllRequests(), failure);
@@ -203,28 +209,28 @@ final class ClientConnection extends FramedConnection {
 
     @Override
     int getMaxInputFrameBytes() {
-        return isEstablished() ? Limits.MAX_RESPONSE_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
+        return isEstablished ? Limits.MAX_RESPONSE_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    int getReadAheadBytes(int admittedFrameBytes) {
+        return READ_AHEAD_BYTES;
+    }
+
+    @Override
+    void handleRead() {
         isSilent = false;
-        super.channelRead(context, message);
     }
 
     @Override
     void handleFrame(long requestId, ByteBuf body) {
-        if (requestId == Handshake.FRAME_ID || !isEstablished()) {
+        if (requestId == Handshake.FRAME_ID || !isEstablished) {
             handleStatus(body);
             return;
         }
         Response response = decodeBody(responseCodec, body);
         if (response != null && (server == null || acceptCheck(server.checkResponse(response)))) {
-            Consumer<Response> handler = pendingRequests.removeRequest(requestId);
-            if (handler != null) {
-                PayloadCarrier.visitPayloads(response, Payload::moveToHeap);
-                deliverResponse(handler, response);
-            }
+            completeRequest(requestId, response);
         }
     }
 
@@ -239,7 +245,7 @@ final class ClientConnection extends FramedConnection {
             case null ->
                 close(
                         ErrorCode.UNREACHABLE,
-                        isEstablished()
+                        isEstablished
                                 ? "the server closed the connection"
                                 : "the server closed the connection in the handshake; check that both ends agree on TLS");
             case SslHandshakeTimeoutException _ -> close(ErrorCode.UNREACHABLE, "the TLS handshake timed out");
@@ -258,8 +264,38 @@ final class ClientConnection extends FramedConnection {
         return refusal == null;
     }
 
-    private boolean isEstablished() {
-        return backoffNanos == 0;
+    /** The server completes its side of the handshake after this one, and only its status frame shows that. */
+    private boolean isInTlsHandshake() {
+        return serverIdentifier != null && isConnected() && !isEstablished;
+    }
+
+    private void completeRequest(long requestId, Response response) {
+        boolean isExpired = response instanceof Failure failure && failure.code() == ErrorCode.EXPIRED;
+        if (isExpired && pendingRequests.isBeforeDeadline(requestId, loop.readNanos())) {
+            // This clock has stopped or run slow, as in a suspended machine. A new connection gives the server a new
+            // reference.
+            close(ErrorCode.UNREACHABLE, "the server's clock has advanced faster than this one");
+        }
+        Consumer<Response> handler = pendingRequests.removeRequest(requestId);
+        if (handler != null) {
+            deliverResponse(handler, isExpired ? createTimeoutFailure() : response);
+        }
+    }
+
+    private void resolveTarget(Consumer<@Nullable InetAddress> callback) {
+        InetAddress knownAddress = loop.getResolver()
+                .findAddress(
+                        target.host(),
+                        newAddress -> loop.execute(() -> {
+                            if (!isEstablished) {
+                                close(ErrorCode.UNREACHABLE, "the host has changed its address to " + newAddress);
+                            }
+                        }));
+        if (knownAddress == null) {
+            loop.getResolver().awaitLookup(target.host(), callback);
+        } else {
+            callback.accept(knownAddress);
+        }
     }
 
     private void handleStatus(ByteBuf body) {
@@ -284,7 +320,8 @@ final class ClientConnection extends FramedConnection {
         }
         UUID expectedClusterId = transport.pinClusterId(status.clusterId());
         if (expectedClusterId.equals(status.clusterId())) {
-            backoffNanos = 0;
+            isEstablished = true;
+            backoff.reset();
             adoptVersion(envelope.version());
         } else {
             close(ErrorCode.WRONG_TARGET, "clusterId=%s, expected %s".formatted(status.clusterId(), expectedClusterId));
@@ -323,27 +360,29 @@ final class ClientConnection extends FramedConnection {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void openSocket(InetSocketAddress address, @Nullable ClientCredentials credentials) {
-        if (address.isUnresolved()) {
+    private void openSocket(@Nullable InetAddress address, @Nullable ClientCredentials credentials) {
+        if (address == null) {
             close(ErrorCode.UNREACHABLE, "cannot resolve the host name");
+        } else if (loop.getNettyLoop().isShuttingDown()) {
+            loopCloseListener.run();
         }
         if (isClosed()) {
             return;
         }
         new Bootstrap()
-                .group(hasSocketThread ? loop.selectSocketThread(Lane.STREAM) : loop.getNettyLoop())
+                .group(loop.selectSocketThread(hello.lane()))
                 .channel(NettyEventLoop.getSocketChannelType())
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveAllocator())
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (credentials != null) {
                             SslContext sslContext = credentials.getSslContext();
-                            SslHandler sslHandler =
-                                    sslContext.newHandler(channel.alloc(), target.host(), target.port());
+                            SslHandler sslHandler = sslContext.newHandler(
+                                    channel.alloc(), target.host(), target.port(), loop.getWorkers());
                             channel.pipeline().addLast(sslHandler);
                             serverIdentifier = () -> credentials.identifyServer(
                                     sslHandler.engine().getSession(), sslContext, target.name());
@@ -352,7 +391,7 @@ final class ClientConnection extends FramedConnection {
                     }
                 })
                 .localAddress(transport.getLocalAddress())
-                .connect(address)
+                .connect(new InetSocketAddress(address, target.port()))
                 .addListener(future -> {
                     if (!future.isSuccess()) {
                         // If it cannot create the socket, Netty calls this on its global executor.
@@ -371,6 +410,10 @@ final class ClientConnection extends FramedConnection {
         } catch (Throwable e) {
             loop.reportUncaughtException(e);
         }
+    }
+
+    private Failure createTimeoutFailure() {
+        return createFailure(ErrorCode.TIMEOUT, "no response within the timeout");
     }
 
     private Failure createFailure(ErrorCode code, String message) {

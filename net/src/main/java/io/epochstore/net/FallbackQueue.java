@@ -22,10 +22,11 @@ final class FallbackQueue {
         this.version = version;
     }
 
-    void addRequest(long requestId, Request request) {
+    void addRequest(long requestId, long timing, Request request) {
         try {
             // An older version only omits components, so a request that fitted into a frame still does.
-            frames.addFrame(requestId, Codecs.derive(Request.class, version), request, Limits.MAX_REQUEST_FRAME_BYTES);
+            frames.addFrame(
+                    requestId, timing, Codecs.derive(Request.class, version), request, Limits.MAX_REQUEST_FRAME_BYTES);
         } catch (VersionException e) {
             errorsByRequestId.put(requestId, String.valueOf(e.getMessage()));
         }

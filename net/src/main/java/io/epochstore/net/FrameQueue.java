@@ -2,6 +2,7 @@ package io.epochstore.net;
 
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.message.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.FileRegion;
@@ -35,10 +36,14 @@ final class FrameQueue {
         return shared == null && parts.isEmpty();
     }
 
-    /** Returns the bytes queued, or {@link #TOO_LARGE} if the frame would exceed {@code maxFrameBytes}. */
-    <T> int addFrame(long requestId, Codec<T> codec, T body, int maxFrameBytes) {
+    /**
+     * Returns the bytes queued, or {@link #TOO_LARGE} if the frame would exceed {@code maxFrameBytes}.
+     *
+     * @param timing precedes the body if that is a {@link Request}
+     */
+    <T> int addFrame(long requestId, long timing, Codec<T> codec, T body, int maxFrameBytes) {
         if (SplicingBuffer.hasBulkContent(body)) {
-            return addBulkFrame(requestId, codec, body, maxFrameBytes);
+            return addBulkFrame(requestId, timing, codec, body, maxFrameBytes);
         }
         if (shared == null) {
             shared = ByteBufAllocator.DEFAULT.directBuffer(capacityHint);
@@ -46,7 +51,7 @@ final class FrameQueue {
         ByteBuf buffer = shared;
         int startIndex = buffer.writerIndex();
         try {
-            codec.write(buffer.writeInt(0).writeLong(requestId), body);
+            encodeFrame(buffer, requestId, timing, codec, body);
         } catch (VersionException e) {
             buffer.writerIndex(startIndex);
             throw e;
@@ -125,9 +130,9 @@ final class FrameQueue {
         return byteCount;
     }
 
-    private <T> int addBulkFrame(long requestId, Codec<T> codec, T body, int maxFrameBytes) {
+    private <T> int addBulkFrame(long requestId, long timing, Codec<T> codec, T body, int maxFrameBytes) {
         SplicingBuffer frame = new SplicingBuffer();
-        codec.write(frame.writeInt(0).writeLong(requestId), body);
+        encodeFrame(frame, requestId, timing, codec, body);
         long frameBytes = frame.getTotalByteCount() - Integer.BYTES;
         if (frameBytes > maxFrameBytes) {
             return TOO_LARGE;
@@ -136,6 +141,15 @@ final class FrameQueue {
         closeSharedBuffer();
         parts.addAll(frame.listParts());
         return Integer.BYTES + (int) frameBytes;
+    }
+
+    /** Leaves the length at 0. */
+    private static <T> void encodeFrame(ByteBuf buffer, long requestId, long timing, Codec<T> codec, T body) {
+        buffer.writeInt(0).writeLong(requestId);
+        if (body instanceof Request) {
+            buffer.writeLong(timing);
+        }
+        codec.write(buffer, body);
     }
 
     private void closeSharedBuffer() {

@@ -1,24 +1,22 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.admission.ConnectionAdmission;
+import io.epochstore.core.admission.ConnectionAdmission.Verdict;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,56 +28,67 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 abstract class FramedConnection extends ChannelInboundHandlerAdapter {
-    /**
-     * A new allocator permits one read in each loop iteration, unlike a channel's own. A busy loop's iterations are long, so that
-     * would limit an upload to a few MB/s. See {@code journal/restart-overload.md}.
-     */
-    static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(8);
-
-    /** The reads of a larger frame are chained instead of merged, which would copy the frame as its buffer grows. */
-    private static final int MAX_MERGED_FRAME_BYTES = 128 << 10;
-
-    private static final int MAX_CHAINED_READS = 1024;
-
-    /** How much a socket thread is given in advance, so that it does not wait for the loop. */
-    private static final WriteBufferWaterMark SOCKET_THREAD_WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
+    /** What {@link #admitFrame} sees of a body, unless that is shorter: a request's timing and tag. */
+    static final int HEAD_BYTES = Long.BYTES + 1;
 
     final NettyEventLoop loop;
 
-    /** Whether another thread copies, encrypts and sends the output. This handler runs on the loop in either case. */
-    final boolean hasSocketThread;
-
     private final Runnable flushTask = this::flushOutput;
     private final ReceiveThreshold receiveThreshold = new ReceiveThreshold();
+    private final InputBuffer input = new InputBuffer();
     private final FrameQueue output = new FrameQueue();
+
+    /** Null unless another thread reads, writes and encrypts. This handler runs on the loop in either case. */
+    private @Nullable LoopRelay relay;
+
     private @Nullable ChannelHandlerContext context;
-    private @Nullable ByteBuf input;
     private long unsentByteCount;
     private int unparsedByteCount;
     private boolean isFlushScheduled;
     private boolean isParsing;
+    private boolean isFrameAdmitted;
+    private boolean isFrameLeftInSocket;
     private boolean isInputDiscarded;
     private boolean isClosed;
 
-    FramedConnection(NettyEventLoop loop, boolean hasSocketThread) {
+    FramedConnection(NettyEventLoop loop) {
         this.loop = loop;
-        this.hasSocketThread = hasSocketThread;
     }
 
+    /** Called on the thread of {@code channel}, which has a {@link ReceiveAllocator}. */
     final void attachTo(Channel channel) {
-        if (hasSocketThread) {
-            channel.config().setWriteBufferWaterMark(SOCKET_THREAD_WATER_MARK);
-            channel.pipeline().addLast(new LoopRelay(this));
+        ChannelPipeline pipeline = channel.pipeline();
+        if (loop.isInLoop()) {
+            pipeline.addLast(this);
         } else {
-            channel.pipeline().addLast(this);
+            relay = new LoopRelay(this);
+            channel.config().<ReceiveAllocator>getRecvByteBufAllocator().setReadLimit(relay::getMaxReadBytes);
+            pipeline.addLast(relay);
+        }
+        if (channel.isActive()) {
+            // The event has passed. A TLS handler ignores its repetition.
+            pipeline.fireChannelActive();
         }
     }
 
     abstract int getMaxInputFrameBytes();
 
+    /** Returns how far a socket thread may read beyond the admitted frame, whose size is 0 if there is none. */
+    abstract int getReadAheadBytes(int admittedFrameBytes);
+
+    /**
+     * Decides on a frame of which at least {@link #HEAD_BYTES} have arrived, at {@code bodyIndex} of {@code buffer}. After {@link
+     * Verdict#DEFERRED} the input is paused, or the frame is left in the socket.
+     */
+    Verdict admitFrame(long requestId, ByteBuf buffer, int bodyIndex, int bodyBytes) {
+        return Verdict.ADMITTED;
+    }
+
     /** Handles a frame whose body is the readable bytes of {@code body}, which is valid only during the call. */
     abstract void handleFrame(long requestId, ByteBuf body);
+
+    /** Called when input has arrived, before it is parsed. */
+    abstract void handleRead();
 
     abstract void handleProtocolError(Failure failure);
 
@@ -93,19 +102,19 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     void handleUnsentBytesChange(long byteCountChange) {}
 
-    /** Told how the size of the buffers that hold unparsed input has changed. */
+    /** Told how the size of the input buffers has changed, not counting an admitted large frame. */
     void handleUnparsedBytesChange(int byteCountChange) {}
 
     final long getUnsentByteCount() {
         return unsentByteCount;
     }
 
-    final int getUnparsedByteCount() {
-        return unparsedByteCount;
-    }
-
     final @Nullable SocketAddress getRemoteAddress() {
         return context == null ? null : context.channel().remoteAddress();
+    }
+
+    final boolean isConnected() {
+        return context != null;
     }
 
     final boolean isClosed() {
@@ -114,10 +123,15 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     /** Queues a frame. Returns false, and queues nothing, if it would exceed {@code maxFrameBytes}. */
     final <T> boolean writeFrame(long requestId, Codec<T> codec, T body, int maxFrameBytes) {
+        return writeFrame(requestId, 0, codec, body, maxFrameBytes);
+    }
+
+    /** As the other method, for a request with its {@code timing}. */
+    final <T> boolean writeFrame(long requestId, long timing, Codec<T> codec, T body, int maxFrameBytes) {
         if (isClosed) {
             return true;
         }
-        int byteCount = output.addFrame(requestId, codec, body, maxFrameBytes);
+        int byteCount = output.addFrame(requestId, timing, codec, body, maxFrameBytes);
         if (byteCount == FrameQueue.TOO_LARGE) {
             return false;
         }
@@ -130,6 +144,17 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     final void writeFrames(FrameQueue source) {
         scheduleFlush();
         addUnsentBytes(output.moveFramesFrom(source));
+    }
+
+    /**
+     * Leaves the rest of the offered frame in the kernel until it has arrived, and then offers the frame again. Returns false if
+     * it has arrived, or if the connection has no socket thread.
+     */
+    final boolean tryLeaveFrameInSocket() {
+        int missingBytes = input.countMissingBytes();
+        isFrameLeftInSocket =
+                relay != null && missingBytes > 0 && !relay.hasFrameArrived(input.getReceivedOffset() + missingBytes);
+        return isFrameLeftInSocket;
     }
 
     /** Drops all input from now on. */
@@ -153,27 +178,27 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (isParsing) {
             return;
         }
-        if (input != null) {
+        ByteBuf buffer = input.findBytes();
+        if (buffer != null) {
             isParsing = true;
             try {
-                parseBuffer(input);
+                parseBuffer(buffer);
             } finally {
                 isParsing = false;
             }
-            if (isInputDiscarded || !input.isReadable()) {
-                input.release();
-                input = null;
-            } else if (input.refCnt() == 1) {
-                input.discardSomeReadBytes();
-            }
-            int byteCountChange = (input == null ? 0 : input.capacity()) - unparsedByteCount;
-            unparsedByteCount += byteCountChange;
-            handleUnparsedBytesChange(byteCountChange);
+            releaseInput();
         }
-        boolean shouldRead = isInputDiscarded || !isInputPaused();
-        if (context != null && context.channel().config().isAutoRead() != shouldRead) {
-            context.channel().config().setAutoRead(shouldRead);
+        if (context != null) {
+            controlReading(context, isInputDiscarded || !isInputPaused());
         }
+    }
+
+    /** Takes what a socket thread has read. It has dropped {@code skippedBytes} of a skipped frame. */
+    final void receiveBatch(ChannelHandlerContext readContext, int skippedBytes, List<ByteBuf> buffers) {
+        input.recordSkippedBytes(skippedBytes);
+        buffers.forEach(bytes -> input.appendBytes(readContext.alloc(), bytes));
+        handleRead();
+        parseFrames();
     }
 
     private void parseBuffer(ByteBuf buffer) {
@@ -188,14 +213,61 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
                                         Integer.toUnsignedLong(frameBytes), Long.BYTES + 1, getMaxInputFrameBytes())));
                 return;
             }
-            int frameEndIndex = buffer.readerIndex() + Integer.BYTES + frameBytes;
-            if (frameEndIndex > endIndex) {
+            int bodyIndex = buffer.readerIndex() + Integer.BYTES + Long.BYTES;
+            int bodyBytes = frameBytes - Long.BYTES;
+            if (bodyIndex + Math.min(bodyBytes, HEAD_BYTES) > endIndex) {
                 return;
             }
-            long requestId = buffer.skipBytes(Integer.BYTES).readLong();
-            handleFrame(requestId, buffer.writerIndex(frameEndIndex));
-            buffer.setIndex(frameEndIndex, endIndex);
+            long requestId = buffer.getLong(bodyIndex - Long.BYTES);
+            int frameEndIndex = bodyIndex + bodyBytes;
+            isFrameLeftInSocket = false;
+            Verdict verdict = isFrameAdmitted ? Verdict.ADMITTED : admitFrame(requestId, buffer, bodyIndex, bodyBytes);
+            isFrameAdmitted = verdict == Verdict.ADMITTED && frameEndIndex > endIndex;
+            if (verdict == Verdict.DEFERRED || isFrameAdmitted) {
+                return;
+            }
+            if (verdict == Verdict.ADMITTED) {
+                handleFrame(requestId, buffer.setIndex(bodyIndex, frameEndIndex));
+            } else {
+                input.skipFutureBytes(Math.max(0, frameEndIndex - endIndex));
+            }
+            buffer.setIndex(Math.min(frameEndIndex, endIndex), endIndex);
         }
+    }
+
+    private void releaseInput() {
+        if (isInputDiscarded) {
+            input.clear();
+        } else {
+            input.releaseParsedBytes();
+        }
+        int frameBytes = input.getFrameBytes();
+        int reservedBytes =
+                isFrameAdmitted && ConnectionAdmission.isLargeBody(frameBytes - Long.BYTES) ? frameBytes : 0;
+        int byteCountChange = Math.max(0, input.getCapacity() - reservedBytes) - unparsedByteCount;
+        unparsedByteCount += byteCountChange;
+        handleUnparsedBytesChange(byteCountChange);
+    }
+
+    private void controlReading(ChannelHandlerContext readContext, boolean shouldRead) {
+        if (relay != null) {
+            relay.setWindow(readContext, createReadWindow(shouldRead));
+        } else if (readContext.channel().config().isAutoRead() != shouldRead) {
+            readContext.channel().config().setAutoRead(shouldRead);
+        }
+    }
+
+    private LoopRelay.ReadWindow createReadWindow(boolean shouldRead) {
+        long frameEndOffset = input.getReceivedOffset() + input.countMissingBytes();
+        if (isFrameLeftInSocket && !isInputDiscarded) {
+            return new LoopRelay.ReadWindow(0, frameEndOffset, LoopRelay.FrameMode.AWAIT);
+        }
+        long limitOffset = (isFrameAdmitted || input.isSkipping() ? frameEndOffset : input.getReceivedOffset())
+                + getReadAheadBytes(isFrameAdmitted ? input.getFrameBytes() : 0);
+        return new LoopRelay.ReadWindow(
+                shouldRead ? limitOffset : 0,
+                frameEndOffset,
+                input.isSkipping() ? LoopRelay.FrameMode.SKIP : LoopRelay.FrameMode.DELIVER);
     }
 
     /** Returns the decoded body, or reports a protocol error and returns null. */
@@ -219,21 +291,15 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext readContext, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
-        if (input == null) {
-            input = bytes;
-        } else if (input instanceof CompositeByteBuf || isLargeFrame(input)) {
-            input = chainRead(input, bytes);
-        } else {
-            input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(readContext.alloc(), input, bytes);
-        }
+    public final void channelRead(ChannelHandlerContext readContext, Object message) {
+        input.appendBytes(readContext.alloc(), (ByteBuf) message);
+        handleRead();
         parseFrames();
     }
 
     @Override
     public final void channelReadComplete(ChannelHandlerContext readContext) {
-        receiveThreshold.setMissingBytes(readContext.channel(), countMissingBytes());
+        receiveThreshold.setMissingBytes(readContext.channel(), input.hasLargeFrame() ? input.countMissingBytes() : 0);
     }
 
     @Override
@@ -261,30 +327,6 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         handleDisconnect(cause);
     }
 
-    private static boolean isLargeFrame(ByteBuf buffer) {
-        return buffer.readableBytes() >= Integer.BYTES && buffer.getInt(buffer.readerIndex()) > MAX_MERGED_FRAME_BYTES;
-    }
-
-    /** Returns how much of a large, incomplete frame has yet to arrive, or 0. */
-    private int countMissingBytes() {
-        return input != null && isLargeFrame(input) && !isInputPaused()
-                ? Math.max(0, input.getInt(input.readerIndex()) - (input.readableBytes() - Integer.BYTES))
-                : 0;
-    }
-
-    private static ByteBuf chainRead(ByteBuf previous, ByteBuf bytes) {
-        CompositeByteBuf chain = previous instanceof CompositeByteBuf composite
-                ? composite
-                : new CompositeByteBuf(previous.alloc(), true, MAX_CHAINED_READS).addComponent(true, previous);
-        if (bytes.readableBytes() >= bytes.capacity() / 2) {
-            return chain.addComponent(true, bytes);
-        }
-        // A slow sender must not pin a whole receive buffer for every few bytes.
-        chain.addComponent(true, Unpooled.copiedBuffer(bytes));
-        bytes.release();
-        return chain;
-    }
-
     private void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
@@ -303,7 +345,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             }
             // The head of a frame leaves in one system call with the direct buffer that holds its content.
             do {
-                ReferenceCounted buffer = hasSocketThread ? output.removePart() : output.removeBuffer();
+                ReferenceCounted buffer = relay != null ? output.removePart() : output.removeBuffer();
                 int byteCount = FrameQueue.countBytes(buffer);
                 flushedBytes += byteCount;
                 context.write(buffer).addListener(_ -> runOnLoop(() -> addUnsentBytes(-byteCount)));
@@ -313,7 +355,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void runOnLoop(Runnable task) {
-        if (hasSocketThread) {
+        if (relay != null) {
             loop.execute(task);
         } else {
             loop.runGuarded(task);

@@ -3,11 +3,14 @@ package io.epochstore.net;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The frames with request ID {@link #FRAME_ID}. Their layout never changes, so that any two releases can name each other. */
@@ -36,8 +39,13 @@ final class Handshake {
      *
      * @param clusterId null if the client does not know it yet
      * @param token empty if the client has none
+     * @param lane selects the server's thread for the socket
      */
-    record Hello(@Nullable UUID clusterId, String targetName, String token) {
+    record Hello(
+            @Nullable UUID clusterId,
+            String targetName,
+            String token,
+            @Since(2) Lane lane) {
         @Override
         public String toString() {
             return "Hello[clusterId=%s, targetName=%s]".formatted(clusterId, targetName);
@@ -58,13 +66,27 @@ final class Handshake {
                         .formatted(clientVersion, serverVersion));
     }
 
+    /** Returns the lane that a connection's first bytes name, or the interactive one if they are not a whole, valid hello. */
+    static Lane peekLane(ByteBuf firstBytes) {
+        try {
+            int frameBytes = firstBytes.getInt(firstBytes.readerIndex());
+            Envelope<Hello> hello =
+                    HELLO_CODEC.decode(firstBytes.slice().slice(Integer.BYTES + Long.BYTES, frameBytes - Long.BYTES));
+            return hello.version() >= LAYOUT_VERSION ? hello.body().lane() : Lane.INTERACTIVE;
+        } catch (DecodeException | IndexOutOfBoundsException e) {
+            return Lane.INTERACTIVE;
+        }
+    }
+
     private static <T> Codec<Envelope<T>> createCodec(Class<T> bodyType) {
-        Codec<T> bodyCodec = Codecs.derive(bodyType, LAYOUT_VERSION);
+        IntFunction<Codec<T>> bodyCodecs = version -> Codecs.derive(bodyType, Math.clamp(version, 1, LAYOUT_VERSION));
         Codec<ProcessVersion> senderCodec = Codecs.derive(ProcessVersion.class, LAYOUT_VERSION);
         return new Codec<>() {
             @Override
             public void write(ByteBuf output, Envelope<T> envelope) {
-                bodyCodec.write(output.writeInt(MAGIC).writeShort(envelope.version()), envelope.body());
+                bodyCodecs
+                        .apply(envelope.version())
+                        .write(output.writeInt(MAGIC).writeShort(envelope.version()), envelope.body());
                 if (envelope.version() > 1) {
                     senderCodec.write(output, envelope.sender());
                 }
@@ -77,7 +99,7 @@ final class Handshake {
                     throw new DecodeException("magic=0x%08x, expected 0x%08x".formatted(magic, MAGIC));
                 }
                 int version = input.readUnsignedShort();
-                T body = bodyCodec.read(input);
+                T body = bodyCodecs.apply(version).read(input);
                 return new Envelope<>(version, body, version > 1 ? senderCodec.read(input) : ProcessVersion.FIRST);
             }
         };

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HostResolver {
     private static final Logger LOG = LoggerFactory.getLogger(HostResolver.class);
-    private static final long REFRESH_INTERVAL_SECONDS = 1;
+    static final long REFRESH_INTERVAL_SECONDS = 1;
     private static final int THREAD_COUNT = 8;
 
     /** One for all loops, so that each can reach, during an outage, the hosts that any of them has resolved. */
@@ -57,26 +57,31 @@ public final class HostResolver {
     /** Looks up a name that has never been used, so that its first use needs no DNS. */
     void prefetchHost(String host) {
         if (!entriesByHost.containsKey(host) && NetUtil.createByteArrayFromIpAddressString(host) == null) {
-            var _ = entriesByHost.computeIfAbsent(host, Entry::new).refreshIfDue(backgroundLookups);
+            var _ = entriesByHost.computeIfAbsent(host, Entry::new).refreshIfDue(backgroundLookups, _ -> {});
         }
     }
 
-    /** Returns the last known address, or null if there is none yet. Starts a lookup if one is due. */
+    /**
+     * Returns the last known address, or null if there is none yet. Starts a lookup if one is due.
+     *
+     * @param changeListener called on another thread if the lookup that this call starts replaces a known address
+     */
     @Nullable
-    InetAddress findAddress(String host) {
+    InetAddress findAddress(String host, Consumer<InetAddress> changeListener) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         if (literal != null) {
             return literal;
         }
         Entry entry = entriesByHost.computeIfAbsent(host, Entry::new);
-        var _ = entry.refreshIfDue(entry.address == null ? awaitedLookups : backgroundLookups);
-        return entry.address;
+        InetAddress knownAddress = entry.address;
+        var _ = entry.refreshIfDue(knownAddress == null ? awaitedLookups : backgroundLookups, changeListener);
+        return knownAddress;
     }
 
     /** Passes the address of a name to {@code callback}, on any thread, when its latest lookup has ended. Null if there is none. */
     void awaitLookup(String host, Consumer<@Nullable InetAddress> callback) {
         Entry entry = entriesByHost.computeIfAbsent(host, Entry::new);
-        var _ = entry.refreshIfDue(awaitedLookups).whenComplete((_, _) -> callback.accept(entry.address));
+        var _ = entry.refreshIfDue(awaitedLookups, _ -> {}).whenComplete((_, _) -> callback.accept(entry.address));
     }
 
     private final class Entry {
@@ -91,19 +96,24 @@ public final class HostResolver {
         }
 
         /** Returns the latest lookup. At most one is in progress. */
-        synchronized CompletableFuture<?> refreshIfDue(Executor executor) {
+        synchronized CompletableFuture<?> refreshIfDue(Executor executor, Consumer<InetAddress> changeListener) {
             long nowNanos = System.nanoTime();
             if (lastLookup.isDone() && nowNanos - nextLookupNanos >= 0) {
                 nextLookupNanos = nowNanos + TimeUnit.SECONDS.toNanos(REFRESH_INTERVAL_SECONDS);
-                lastLookup = CompletableFuture.runAsync(this::lookUpAddress, executor);
+                lastLookup = CompletableFuture.runAsync(() -> lookUpAddress(changeListener), executor);
             }
             return lastLookup;
         }
 
-        private void lookUpAddress() {
+        private void lookUpAddress(Consumer<InetAddress> changeListener) {
             try {
-                address = lookup.lookUpHost(host);
+                InetAddress previousAddress = address;
+                InetAddress newAddress = lookup.lookUpHost(host);
+                address = newAddress;
                 isFailing = false;
+                if (previousAddress != null && !previousAddress.equals(newAddress)) {
+                    changeListener.accept(newAddress);
+                }
             } catch (UnknownHostException e) {
                 if (!isFailing && address != null) {
                     LOG.warn("cannot resolve host={}, so address={} stays in use: {}", host, address, e.getMessage());

@@ -1,17 +1,76 @@
 package io.epochstore.net;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Passes a channel's events from its socket thread to a connection on the loop. A handler with an executor of its own would
  * do the same, but throws when one of the two threads ends before the other.
+ *
+ * <p>The socket thread reads only as far as the loop permits, so a busy loop accumulates no input.
  */
 final class LoopRelay extends ChannelInboundHandlerAdapter {
+    /** How much the socket thread is given in advance, so that it does not wait for the loop. */
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+    private static final int MIN_READ_BYTES = 32 << 10;
+
+    /** What happens to the rest of an incomplete frame. */
+    enum FrameMode {
+        DELIVER,
+        /** The loop needs only the number of its bytes. */
+        SKIP,
+        /** It stays in the socket until nearly all of it is there. One read then tells the loop. */
+        AWAIT
+    }
+
+    /**
+     * What the loop expects of the input. Offsets count from the start of the stream, and so stay valid while reads are on
+     * their way to the loop.
+     *
+     * @param limitOffset reading stops once it has passed this
+     * @param frameEndOffset the end of an incomplete large frame, or an offset that has been reached
+     */
+    record ReadWindow(long limitOffset, long frameEndOffset, FrameMode frameMode) {}
+
     private final FramedConnection connection;
+    private final ReceiveThreshold receiveThreshold = new ReceiveThreshold();
+    private volatile ReadWindow window = new ReadWindow(MIN_READ_BYTES, 0, FrameMode.DELIVER);
+    private volatile boolean isStopped;
+    private volatile long arrivedEndOffset;
+    private long awaitedEndOffset;
+    private List<ByteBuf> batch = new ArrayList<>();
+    private int skippedByteCount;
+    private long receivedOffset;
 
     LoopRelay(FramedConnection connection) {
         this.connection = connection;
+    }
+
+    /** Called on the loop. */
+    void setWindow(ChannelHandlerContext context, ReadWindow newWindow) {
+        boolean isExtended = newWindow.limitOffset > window.limitOffset;
+        window = newWindow;
+        if (newWindow.frameMode == FrameMode.AWAIT) {
+            connection.loop.submitTask(context.executor(), () -> awaitFrame(context, newWindow.frameEndOffset));
+        } else if (isExtended && isStopped) {
+            connection.loop.submitTask(context.executor(), () -> applyWindow(context));
+        }
+    }
+
+    /** Whether a frame that was awaited in the socket has arrived there. */
+    boolean hasFrameArrived(long frameEndOffset) {
+        return arrivedEndOffset == frameEndOffset;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel().config().setWriteBufferWaterMark(WATER_MARK);
     }
 
     @Override
@@ -21,7 +80,23 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        connection.loop.execute(() -> connection.channelRead(context, message));
+        ByteBuf bytes = (ByteBuf) message;
+        receivedOffset += bytes.readableBytes();
+        ReadWindow currentWindow = window;
+        arrivedEndOffset = awaitedEndOffset;
+        if (currentWindow.frameMode == FrameMode.SKIP && receivedOffset <= currentWindow.frameEndOffset) {
+            skippedByteCount += bytes.readableBytes();
+            bytes.release();
+        } else {
+            batch.add(bytes);
+        }
+        applyWindow(context);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        updateThreshold(context);
+        deliverBatch(context);
     }
 
     @Override
@@ -31,11 +106,61 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        deliverBatch(context);
         connection.loop.execute(() -> connection.channelInactive(context));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        deliverBatch(context);
         connection.loop.execute(() -> connection.exceptionCaught(context, cause));
+    }
+
+    /** Returns the largest buffer for the next read, since a paused connection keeps its last one. */
+    int getMaxReadBytes() {
+        return Math.clamp(window.limitOffset - receivedOffset, MIN_READ_BYTES, Integer.MAX_VALUE);
+    }
+
+    /** Runs between two rounds of reads, so the next read is one that the threshold has caused. */
+    private void awaitFrame(ChannelHandlerContext context, long frameEndOffset) {
+        awaitedEndOffset = frameEndOffset;
+        updateThreshold(context);
+        applyWindow(context);
+    }
+
+    private void updateThreshold(ChannelHandlerContext context) {
+        ReadWindow currentWindow = window;
+        int missingBytes = (int) Math.max(0, currentWindow.frameEndOffset - receivedOffset);
+        if (currentWindow.frameMode == FrameMode.AWAIT) {
+            receiveThreshold.awaitAllBytes(context.channel(), missingBytes);
+        } else {
+            receiveThreshold.setMissingBytes(context.channel(), missingBytes);
+        }
+    }
+
+    private void applyWindow(ChannelHandlerContext context) {
+        // Set before the window is read, so that either this thread sees a new window or the loop sees the flag.
+        isStopped = true;
+        boolean shouldRead =
+                receivedOffset < window.limitOffset || awaitedEndOffset > Math.max(arrivedEndOffset, receivedOffset);
+        isStopped = !shouldRead;
+        context.channel().config().setAutoRead(shouldRead);
+    }
+
+    private void deliverBatch(ChannelHandlerContext context) {
+        if (batch.isEmpty() && skippedByteCount == 0) {
+            return;
+        }
+        List<ByteBuf> buffers = batch;
+        int skippedBytes = skippedByteCount;
+        batch = new ArrayList<>();
+        skippedByteCount = 0;
+        NettyEventLoop loop = connection.loop;
+        try {
+            loop.getNettyLoop()
+                    .execute(() -> loop.runGuarded(() -> connection.receiveBatch(context, skippedBytes, buffers)));
+        } catch (RejectedExecutionException e) {
+            buffers.forEach(ByteBuf::release);
+        }
     }
 }

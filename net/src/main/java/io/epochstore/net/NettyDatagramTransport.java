@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,15 +60,22 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
                     "payload has %d bytes, limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
         }
         byte[] datagram = envelope.wrapPayload(payload);
-        InetAddress knownAddress = loop.getResolver().findAddress(target.host());
+        // A datagram that went to a previous address is sent again.
+        InetAddress knownAddress = loop.getResolver()
+                .findAddress(
+                        target.host(),
+                        newAddress -> loop.execute(() -> writeDatagram(datagram, newAddress, target.port())));
         if (knownAddress != null) {
-            writeDatagram(datagram, new InetSocketAddress(knownAddress, target.port()));
+            writeDatagram(datagram, knownAddress, target.port());
         } else if (unresolvedDatagramCount < MAX_UNRESOLVED_DATAGRAMS) {
             unresolvedDatagramCount++;
-            loop.resolveAddress(target, address -> {
-                unresolvedDatagramCount--;
-                writeDatagram(datagram, address);
-            });
+            loop.getResolver()
+                    .awaitLookup(
+                            target.host(),
+                            address -> loop.execute(() -> {
+                                unresolvedDatagramCount--;
+                                writeDatagram(datagram, address, target.port());
+                            }));
         }
     }
 
@@ -88,9 +96,10 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
         }
     }
 
-    private void writeDatagram(byte[] datagram, InetSocketAddress address) {
-        if (!address.isUnresolved() && channel.isWritable()) {
-            channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
+    private void writeDatagram(byte[] datagram, @Nullable InetAddress address, int port) {
+        if (address != null && channel.isWritable()) {
+            channel.writeAndFlush(
+                    new DatagramPacket(Unpooled.wrappedBuffer(datagram), new InetSocketAddress(address, port)));
         }
     }
 

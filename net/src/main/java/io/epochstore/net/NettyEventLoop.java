@@ -1,7 +1,6 @@
 package io.epochstore.net;
 
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.netty.channel.IoEventLoopGroup;
@@ -20,8 +19,6 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -215,20 +212,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         offloadTo(workers, work, callback);
     }
 
-    /** Passes the address of {@code endpoint} to {@code callback} on the loop. It is unresolved if the lookup failed. */
-    void resolveAddress(Endpoint endpoint, Consumer<InetSocketAddress> callback) {
-        Consumer<@Nullable InetAddress> deliverAddress = address -> execute(() -> callback.accept(
-                address == null
-                        ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port())
-                        : new InetSocketAddress(address, endpoint.port())));
-        InetAddress knownAddress = resolver.findAddress(endpoint.host());
-        if (knownAddress == null) {
-            resolver.awaitLookup(endpoint.host(), deliverAddress);
-        } else {
-            deliverAddress.accept(knownAddress);
-        }
-    }
-
     /** Closes the loop's channels and stops its threads. Waits for that unless it is called on the loop. */
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -254,7 +237,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         });
     }
 
-    private void submitTask(Executor executor, Runnable task) {
+    /** Runs {@code task} guarded on {@code executor}, or drops it if that has ended. */
+    void submitTask(Executor executor, Runnable task) {
         try {
             executor.execute(() -> runGuarded(task));
         } catch (RejectedExecutionException e) {

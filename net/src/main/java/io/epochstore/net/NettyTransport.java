@@ -83,9 +83,9 @@ public final class NettyTransport implements Transport {
         Map<Endpoint, ClientConnection> connections = connectionsByLane.computeIfAbsent(lane, _ -> new HashMap<>());
         ClientConnection connection = connections.get(target);
         if (connection == null || connection.isReplaceable(nowNanos)) {
-            var hello =
-                    new Handshake.Hello(clusterId, target.name(), credentials == null ? "" : credentials.getToken());
-            connection = new ClientConnection(loop, this, target, lane, hello, connection);
+            var hello = new Handshake.Hello(
+                    clusterId, target.name(), credentials == null ? "" : credentials.getToken(), lane);
+            connection = new ClientConnection(loop, this, target, hello, connection);
             connections.put(target, connection);
             connection.connect(credentials);
         }

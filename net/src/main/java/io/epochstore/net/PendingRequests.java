@@ -63,6 +63,12 @@ final class PendingRequests {
         return handler;
     }
 
+    /** Whether the request is pending and has time left. */
+    boolean isBeforeDeadline(long requestId, long nowNanos) {
+        int slot = (int) (requestId & (MAX_COUNT - 1));
+        return slot < handlers.size() && requestIds[slot] == requestId && deadlinesNanos[slot] - nowNanos > 0;
+    }
+
     List<Consumer<Response>> removeExpiredRequests(long nowNanos) {
         if (getCount() == 0 || nowNanos - earliestDeadlineNanos < 0) {
             return List.of();

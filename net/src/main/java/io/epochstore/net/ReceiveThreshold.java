@@ -22,7 +22,12 @@ final class ReceiveThreshold {
 
     /** Called after each round of reads, since a threshold above the missing bytes would never be reached. */
     void setMissingBytes(Channel channel, int missingBytes) {
-        int newBytes = Math.clamp(missingBytes - MARGIN_BYTES, 1, MAX_BYTES);
+        awaitAllBytes(channel, Math.min(missingBytes, MAX_BYTES + MARGIN_BYTES));
+    }
+
+    /** As {@link #setMissingBytes}, for a single wake-up. The kernel enlarges the socket's buffer to hold that much. */
+    void awaitAllBytes(Channel channel, int missingBytes) {
+        int newBytes = Math.max(missingBytes - MARGIN_BYTES, 1);
         if (newBytes != thresholdBytes && channel instanceof EpollSocketChannel && channel.isActive()) {
             channel.config().setOption(SO_RCVLOWAT, newBytes);
             thresholdBytes = newBytes;

@@ -1,54 +1,54 @@
 package io.epochstore.net;
 
+import io.epochstore.core.admission.ServerAdmission;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.net.security.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a {@link RequestHandler} over TCP, on one loop and in bounded memory. */
+/** Serves a {@link RequestHandler} over TCP, on one loop. TLS handshakes and bulk sockets have other threads. */
 public final class RpcServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
-    /** Past this much memory in requests and responses, the server stops reading from all but the quiet connections. */
-    private static final long SOFT_LIMIT_BYTES = 48 << 20;
-
-    /** Past this much, it answers new requests with {@code OVERLOADED}. */
-    private static final long HARD_LIMIT_BYTES = 96 << 20;
-
     /**
-     * Small writes share a connection with reads, so pausing it for them would make reads wait for the disk. They count only
-     * toward this limit, past which they are answered with {@code OVERLOADED}.
+     * Bounds the input that admission has not seen yet: incomplete small frames, and the last read of each paused connection. Past
+     * it, the server closes each connection that adds to them.
      */
-    static final long SMALL_WRITE_LIMIT_BYTES = 32 << 20;
-
-    /** Past this much in incomplete and waiting frames, it closes each connection that adds to them. */
     private static final long UNPARSED_LIMIT_BYTES = 128 << 20;
 
     private static final int MAX_CONNECTION_COUNT = 50_000;
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    final ServerAdmission admission;
+
     private final NettyEventLoop loop;
     private final ServerConfig config;
     private final RequestHandler handler;
     private final Set<ServerConnection> connections = new LinkedHashSet<>();
+
+    /** All accepted sockets, including those that are not yet connections. */
+    private final AtomicInteger socketCount = new AtomicInteger();
+
+    private final @Nullable TlsAcceptor tlsAcceptor;
+    private final Runnable closeListener = this::closeConnections;
     private final Channel listener;
-    private long usedBytes;
-    private long smallWriteBytes;
+    private boolean isClosed;
     private long unparsedBytes;
     private long nextRefusalLogNanos;
 
@@ -57,16 +57,19 @@ public final class RpcServer implements AutoCloseable {
         this.config = config;
         this.handler = handler;
         nextRefusalLogNanos = loop.readNanos();
-        ServerBootstrap bootstrap = ServerSockets.createBootstrap(loop.getNettyLoop())
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, FramedConnection.RECEIVE_ALLOCATOR)
-                .childHandler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptConnection(channel);
-                    }
-                });
-        listener = ServerSockets.bindChannel(bootstrap, config.resolveAddress());
+        admission = new ServerAdmission(loop, config.name(), ServerAdmission.DEFAULT_MEMORY_BYTES);
+        InetSocketAddress address = config.resolveAddress();
+        Credentials credentials = config.credentials();
+        tlsAcceptor = credentials == null
+                ? null
+                : new TlsAcceptor("tls-" + config.name(), credentials::getRpcContext, () -> false);
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(loop.getNettyLoop(), this::acceptChannel);
+        try {
+            listener = ServerSockets.bindChannel(bootstrap, address);
+        } catch (UncheckedIOException e) {
+            closeConnections();
+            throw e;
+        }
     }
 
     /**
@@ -77,7 +80,10 @@ public final class RpcServer implements AutoCloseable {
      */
     public static RpcServer start(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
         RpcServer server = new RpcServer(loop, config, handler);
-        loop.execute(server::sweepConnections);
+        loop.execute(() -> {
+            loop.addCloseListener(server.closeListener);
+            server.sweepConnections();
+        });
         return server;
     }
 
@@ -89,20 +95,15 @@ public final class RpcServer implements AutoCloseable {
     @Override
     public void close() {
         if (listener.isOpen()) {
-            loop.execute(() -> List.copyOf(connections).forEach(ServerConnection::closeSocket));
+            loop.execute(() -> {
+                loop.removeCloseListener(closeListener);
+                closeConnections();
+            });
             ChannelFuture future = listener.close();
             if (!loop.isInLoop()) {
                 future.awaitUninterruptibly();
             }
         }
-    }
-
-    void addUsedBytes(long byteCountChange) {
-        usedBytes += byteCountChange;
-    }
-
-    void addSmallWriteBytes(long byteCountChange) {
-        smallWriteBytes += byteCountChange;
     }
 
     void addUnparsedBytes(int byteCountChange) {
@@ -111,18 +112,6 @@ public final class RpcServer implements AutoCloseable {
 
     boolean isPastUnparsedLimit() {
         return unparsedBytes >= UNPARSED_LIMIT_BYTES;
-    }
-
-    boolean isPastSmallWriteLimit() {
-        return smallWriteBytes >= SMALL_WRITE_LIMIT_BYTES;
-    }
-
-    boolean isPastSoftLimit() {
-        return usedBytes >= SOFT_LIMIT_BYTES;
-    }
-
-    boolean isPastHardLimit() {
-        return usedBytes >= HARD_LIMIT_BYTES;
     }
 
     /** Logs at a limited rate, since refused peers retry. The message has text from the peer. */
@@ -137,25 +126,51 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
+    void addConnection(ServerConnection connection) {
+        connections.add(connection);
+        if (isClosed) {
+            connection.close();
+        }
+    }
+
     void removeConnection(ServerConnection connection) {
         connections.remove(connection);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void acceptConnection(Channel channel) {
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
-            channel.close();
+    private void acceptChannel(Channel channel) {
+        if (socketCount.get() >= MAX_CONNECTION_COUNT) {
+            channel.unsafe().closeForcibly();
             return;
         }
-        Credentials credentials = config.credentials();
-        SslHandler sslHandler = null;
-        if (credentials != null) {
-            sslHandler = credentials.getRpcContext().newHandler(channel.alloc());
-            channel.pipeline().addLast(sslHandler);
+        socketCount.incrementAndGet();
+        channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setRecvByteBufAllocator(new ReceiveAllocator());
+        if (tlsAcceptor == null) {
+            loop.getNettyLoop().register(channel);
+            awaitHello(channel);
+        } else {
+            tlsAcceptor.acceptChannel(channel, this::awaitHello);
         }
-        ServerConnection connection = new ServerConnection(loop, this, config, handler, sslHandler);
-        connections.add(connection);
-        connection.attachTo(channel);
+    }
+
+    /** Called on the channel's thread, which need not be the loop. */
+    private void awaitHello(Channel channel) {
+        LaneRouter.routeChannel(
+                channel,
+                loop,
+                () -> new ServerConnection(
+                                loop, this, config, handler, channel.pipeline().get(SslHandler.class))
+                        .attachTo(channel));
+    }
+
+    private void closeConnections() {
+        isClosed = true;
+        List.copyOf(connections).forEach(ServerConnection::close);
+        if (tlsAcceptor != null) {
+            tlsAcceptor.close();
+        }
     }
 
     private void sweepConnections() {
@@ -163,8 +178,8 @@ public final class RpcServer implements AutoCloseable {
             return;
         }
         loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepConnections);
-        boolean isMemoryLow = usedBytes + unparsedBytes >= SOFT_LIMIT_BYTES;
+
         long nowNanos = loop.readNanos();
-        List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos, isMemoryLow));
+        List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos));
     }
 }

@@ -1,56 +1,38 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.Payload;
+import io.epochstore.core.admission.ConnectionAdmission;
+import io.epochstore.core.admission.ConnectionAdmission.Verdict;
+import io.epochstore.core.admission.RequestClass;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.VersionException;
-import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.BlobRequest.Read;
-import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.LedgerRequest;
-import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
-import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.Caller;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The answering end of one TCP connection: handshake, authorization and back-pressure. */
-final class ServerConnection extends FramedConnection {
+/** The answering end of one TCP connection: handshake, authorization and admission. */
+final class ServerConnection extends FramedConnection implements ConnectionAdmission.Connection {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
 
-    /** The socket is not read while requests in progress and unsent responses take this much memory. */
-    static final long MAX_CONNECTION_BYTES = 16 << 20;
-
-    /** What a connection may use even when the server as a whole is past its soft limit. */
-    private static final long RESERVED_CONNECTION_BYTES = 64 << 10;
-
-    /** Charged for every request, so that the limits bound the number of small requests too. */
-    private static final int REQUEST_OVERHEAD_BYTES = 2048;
-
-    /** Above the mean and below the maximum, which would let 250 disk reads block a connection's cached reads. */
-    private static final int INLINE_READ_BYTES = Limits.MAX_INLINE_BYTES / 4;
-
-    private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Longer than a client's, so that the client closes first and never sends into a closed socket. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
-
-    /** Applies to a client that leaves a frame incomplete or a response unread while the server is short of memory. */
-    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Closing with unread input would reset the connection, and could discard the error before the client reads it. */
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -58,6 +40,7 @@ final class ServerConnection extends FramedConnection {
     private final RpcServer server;
     private final ServerConfig config;
     private final RequestHandler handler;
+    private final ConnectionAdmission admission;
     private final @Nullable SslHandler sslHandler;
 
     /** Null until the handshake has succeeded. */
@@ -72,7 +55,7 @@ final class ServerConnection extends FramedConnection {
     /** Whether the client's frames are of a newer version, and so are ignored until it repeats its hello. */
     private boolean isAwaitingFallback;
 
-    private long inProgressByteCount;
+    private long loopDelayNanos;
     private boolean hasProgressed;
     private long lastProgressNanos;
 
@@ -82,32 +65,38 @@ final class ServerConnection extends FramedConnection {
             ServerConfig config,
             RequestHandler handler,
             @Nullable SslHandler sslHandler) {
-        super(loop, false);
+        super(loop);
         this.server = server;
         this.config = config;
         this.handler = handler;
         this.sslHandler = sslHandler;
+        admission = new ConnectionAdmission(server.admission, this);
         lastProgressNanos = loop.readNanos();
     }
 
     /** Closes the connection if it makes no progress, and applies changes of the credentials. */
-    void checkConnection(long nowNanos, boolean isMemoryLow) {
+    void checkConnection(long nowNanos) {
         if (hasProgressed) {
             hasProgressed = false;
             lastProgressNanos = nowNanos;
         }
-        if (inProgressByteCount == 0 && nowNanos - lastProgressNanos >= getProgressTimeoutNanos(isMemoryLow)) {
-            closeSocket();
+        long timeoutNanos = caller == null ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+        if (admission.checkStall() || (!admission.hasRequests() && nowNanos - lastProgressNanos >= timeoutNanos)) {
+            close();
         } else if (caller != null && !hasFailed) {
             checkCaller(caller);
         }
     }
 
-    private long getProgressTimeoutNanos(boolean isMemoryLow) {
-        if (isMemoryLow && getUnsentByteCount() + getUnparsedByteCount() > 0) {
-            return STALL_TIMEOUT_NANOS;
-        }
-        return caller == null ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+    void close() {
+        admission.close();
+        closeSocket();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        super.channelActive(context);
+        server.addConnection(this);
     }
 
     @Override
@@ -117,13 +106,25 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     boolean isInputPaused() {
-        long usedBytes = inProgressByteCount + getUnsentByteCount();
-        return usedBytes >= (server.isPastSoftLimit() ? RESERVED_CONNECTION_BYTES : MAX_CONNECTION_BYTES);
+        return admission.isInputPaused();
+    }
+
+    /** Only a connection that holds a reservation reads ahead, which bounds the total. */
+    @Override
+    int getReadAheadBytes(int admittedFrameBytes) {
+        return server.admission.isMemoryScarce()
+                ? 1
+                : Math.clamp(admittedFrameBytes, 1, ReceiveAllocator.MAX_READ_BYTES);
+    }
+
+    @Override
+    void handleRead() {
+        loopDelayNanos = loop.getQueueDelayNanos();
     }
 
     @Override
     void handleUnsentBytesChange(long byteCountChange) {
-        server.addUsedBytes(byteCountChange);
+        admission.addUnsentBytes(byteCountChange);
         if (byteCountChange < 0) {
             hasProgressed = true;
             parseFrames();
@@ -140,31 +141,46 @@ final class ServerConnection extends FramedConnection {
     }
 
     @Override
+    Verdict admitFrame(long requestId, ByteBuf buffer, int bodyIndex, int bodyBytes) {
+        if (caller == null) {
+            return Verdict.ADMITTED;
+        }
+        if (isAwaitingFallback) {
+            isAwaitingFallback = requestId != Handshake.FRAME_ID;
+            return Verdict.REFUSED;
+        }
+        if (bodyBytes < HEAD_BYTES) {
+            handleProtocolError(new Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "malformed frame: bodyBytes=%d, expected at least %d".formatted(bodyBytes, HEAD_BYTES)));
+            return Verdict.REFUSED;
+        }
+        // A slow sender would hold its reservation for a long time.
+        if (ConnectionAdmission.isLargeBody(bodyBytes)
+                && server.admission.isMemoryScarce()
+                && tryLeaveFrameInSocket()) {
+            return Verdict.DEFERRED;
+        }
+        RequestClass requestClass = RequestClass.forTag(buffer.getByte(bodyIndex + Long.BYTES));
+        return admission.offerHeader(requestId, requestClass, bodyBytes, buffer.getLong(bodyIndex), loopDelayNanos);
+    }
+
+    @Override
     void handleFrame(long requestId, ByteBuf body) {
         hasProgressed = true;
         if (caller == null) {
             handleHello(body);
             return;
         }
-        if (isAwaitingFallback) {
-            isAwaitingFallback = requestId != Handshake.FRAME_ID;
-            return;
-        }
-        int bodyBytes = body.readableBytes();
-        Request request = decodeBody(requestCodec, body);
+        Request request = decodeBody(requestCodec, body.skipBytes(Long.BYTES));
         if (request == null) {
             return;
         }
         Failure refusal = caller.checkRequest(request);
         if (refusal != null) {
-            writeResponse(requestId, refusal);
-        } else if (isSmallWrite(request)
-                ? server.isPastSmallWriteLimit()
-                : server.isPastHardLimit() && !isLivenessSignal(request)) {
-            writeResponse(
-                    requestId, new Failure(ErrorCode.OVERLOADED, config.name() + " has too many requests in progress"));
+            admission.refuseRequest(requestId, refusal);
         } else {
-            dispatchRequest(requestId, request, REQUEST_OVERHEAD_BYTES + bodyBytes + estimateResponseBytes(request));
+            admission.startRequest(requestId, request);
         }
     }
 
@@ -174,7 +190,7 @@ final class ServerConnection extends FramedConnection {
         hasFailed = true;
         writeStatus(failure);
         discardInput();
-        loop.schedule(LINGER_NANOS, this::closeSocket);
+        loop.schedule(LINGER_NANOS, this::close);
     }
 
     @Override
@@ -182,37 +198,29 @@ final class ServerConnection extends FramedConnection {
         if (cause != null) {
             LOG.debug("a connection failed", cause);
         }
-        closeSocket();
+        close();
         server.removeConnection(this);
     }
 
-    private void dispatchRequest(long requestId, Request request, int chargedBytes) {
-        addInProgressBytes(request, chargedBytes);
-        PayloadCarrier.visitPayloads(request, Payload::retain);
-        handler.handleRequest(request, response -> {
-            PayloadCarrier.visitPayloads(request, Payload::release);
-            addInProgressBytes(request, -chargedBytes);
-            writeResponse(requestId, response);
-        });
+    @Override
+    public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
+        handler.handleRequest(request, deadlineNanos, responder);
     }
 
-    private void addInProgressBytes(Request request, int byteCountChange) {
-        if (isSmallWrite(request)) {
-            server.addSmallWriteBytes(byteCountChange);
-        } else {
-            inProgressByteCount += byteCountChange;
-            server.addUsedBytes(byteCountChange);
-        }
+    @Override
+    public void resumeInput() {
+        parseFrames();
     }
 
-    private void writeResponse(long requestId, Response response) {
+    @Override
+    public void sendResponse(long requestId, Response response) {
         try {
             if (!writeFrame(requestId, responseCodec, response, Limits.MAX_RESPONSE_FRAME_BYTES)) {
                 String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);
-                writeResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
+                sendResponse(requestId, new Failure(ErrorCode.TOO_LARGE, message));
             }
         } catch (VersionException e) {
-            writeResponse(requestId, new Failure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage())));
+            sendResponse(requestId, new Failure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage())));
         }
     }
 
@@ -270,24 +278,5 @@ final class ServerConnection extends FramedConnection {
             handleProtocolError(refusal);
         }
         return refusal == null;
-    }
-
-    private static boolean isSmallWrite(Request request) {
-        return request instanceof BlobRequest.Write write && write.getLane() == Lane.INTERACTIVE;
-    }
-
-    /** These are answered at once and in a few bytes. Refusing them would make healthy nodes look silent. */
-    private static boolean isLivenessSignal(Request request) {
-        return request instanceof LedgerRequest.Heartbeat || request instanceof LedgerRequest.ProbeMajority;
-    }
-
-    /** A small request for a large response is charged for it in advance. */
-    private static int estimateResponseBytes(Request request) {
-        return switch (request) {
-            case ReadInline _ -> INLINE_READ_BYTES;
-            case Read read -> Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
-            case SyncRequest.FetchBlobs _ -> Limits.CHUNK_BYTES;
-            default -> 0;
-        };
     }
 }

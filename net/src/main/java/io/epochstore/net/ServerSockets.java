@@ -4,12 +4,15 @@ import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 
 /** Creates and binds the sockets on which the servers listen. */
 public final class ServerSockets {
@@ -30,6 +33,18 @@ public final class ServerSockets {
                 .channel(NettyEventLoop.getServerChannelType())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, acceptPolicy);
+    }
+
+    /** As the other method, for a server that selects each connection's thread. {@code acceptor} gets it unregistered. */
+    public static ServerBootstrap createBootstrap(EventLoop loop, Consumer<Channel> acceptor) {
+        return createBootstrap(loop)
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object channel) {
+                        acceptor.accept((Channel) channel);
+                    }
+                })
+                .childHandler(new ChannelInboundHandlerAdapter());
     }
 
     /** Binds {@code address} and waits for the result, so it must be called off the loop. */

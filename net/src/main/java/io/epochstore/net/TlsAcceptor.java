@@ -33,7 +33,7 @@ public final class TlsAcceptor implements AutoCloseable {
     static final int MAX_HANDSHAKE_COUNT = 256;
 
     /** A handshake that takes longer continues without its slot, so that silent clients cannot occupy them all. */
-    private static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final int MAX_CLIENT_HELLO_BYTES = 32 << 10;

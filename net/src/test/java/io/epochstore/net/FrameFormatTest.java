@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import static io.epochstore.net.RawConnection.encodeFrame;
+import static io.epochstore.net.RawConnection.encodeRequest;
 import static io.epochstore.net.RpcFixture.DIGEST;
 import static io.epochstore.net.RpcFixture.ECHO_HANDLER;
 import static io.epochstore.net.RpcFixture.assertFailure;
@@ -13,6 +14,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -40,15 +42,15 @@ class FrameFormatTest {
 
     @Test
     void handshakeHasTheDocumentedBytes() {
-        assertThat(HexFormat.of().formatHex(RawConnection.encodeHello(new ProcessVersion("1.0", 2, 3))))
-                .isEqualTo("00000017" + "0000000000000000" + "45505354" + "0003" + "000000" + "03312e30" + "0203");
+        assertThat(HexFormat.of().formatHex(RawConnection.encodeHello(new ProcessVersion("1.0", 2, 3), Lane.BULK)))
+                .isEqualTo("00000018" + "0000000000000000" + "45505354" + "0003" + "00000001" + "03312e30" + "0203");
     }
 
     @Test
     void parsesAFrameThatArrivesByteByByte() throws IOException {
         try (RawConnection connection = new RawConnection(server)) {
-            connection.completeHandshake();
-            for (byte next : encodeFrame(5, PUT_BODY)) {
+            connection.completeHandshake(Lane.INTERACTIVE);
+            for (byte next : encodeRequest(5, PUT_BODY)) {
                 connection.writeBytes(new byte[] {next});
                 fixture.pingServer(server);
             }
@@ -68,25 +70,25 @@ class FrameFormatTest {
     @Test
     void namesTheCauseOfABadFrame() throws IOException {
         assertRefused(true, new byte[] {0, 0x20, 0, 1}, "frameBytes=2097153");
-        assertRefused(true, encodeFrame(1, new byte[] {(byte) 200}), "unknown tag=200");
-        assertRefused(true, encodeFrame(1, Arrays.copyOf(PUT_BODY, 10)), "truncated");
+        assertRefused(true, encodeRequest(1, new byte[] {(byte) 200}), "unknown tag=200");
+        assertRefused(true, encodeRequest(1, Arrays.copyOf(PUT_BODY, 10)), "truncated");
+        assertRefused(true, encodeFrame(1, new byte[] {2}), "bodyBytes=1");
     }
 
     @Test
     void shedsConnectionsWhoseIncompleteFramesExceedTheLimitOfTheWholeServer() throws IOException {
-        byte[] frame = encodeFrame(1, new byte[Limits.MAX_REQUEST_FRAME_BYTES - Long.BYTES]);
+        byte[] frame = encodeRequest(1, new byte[Limits.MAX_INLINE_BYTES]);
         byte[] incompleteFrame = Arrays.copyOf(frame, frame.length - 1);
-        // A request in progress exempts its connection from the stall timeout.
-        Endpoint holdingServer = fixture.startServer((_, _) -> {});
         List<RawConnection> connections = new ArrayList<>();
         try {
-            while (connections.stream().noneMatch(RawConnection::hasInput) && connections.size() < 128) {
-                connections.add(new RawConnection(holdingServer));
-                connections.getLast().completeHandshake();
-                connections.getLast().writeBytes(encodeFrame(2, PUT_BODY));
+            while (connections.size() < 2048) {
+                connections.add(new RawConnection(server));
+                connections.getLast().completeHandshake(Lane.INTERACTIVE);
+
                 connections.getLast().writeBytes(incompleteFrame);
             }
 
+            RpcFixture.waitUntil(() -> connections.stream().anyMatch(RawConnection::hasInput));
             RawConnection refused = connections.stream()
                     .filter(RawConnection::hasInput)
                     .findFirst()
@@ -104,7 +106,7 @@ class FrameFormatTest {
         SplittableRandom random = new SplittableRandom(1);
         ByteArrayOutputStream valid = new ByteArrayOutputStream();
         valid.writeBytes(RawConnection.HELLO);
-        IntStream.rangeClosed(1, 4).forEach(requestId -> valid.writeBytes(encodeFrame(requestId, PUT_BODY)));
+        IntStream.rangeClosed(1, 4).forEach(requestId -> valid.writeBytes(encodeRequest(requestId, PUT_BODY)));
         for (int round = 0; round < 500; round++) {
             byte[] bytes = Arrays.copyOf(valid.toByteArray(), 1 + random.nextInt(valid.size()));
             random.ints(1 + random.nextInt(3), 0, bytes.length)
@@ -121,7 +123,7 @@ class FrameFormatTest {
     private void assertRefused(boolean isAfterHandshake, byte[] bytes, String expectedText) throws IOException {
         try (RawConnection connection = new RawConnection(server)) {
             if (isAfterHandshake) {
-                connection.completeHandshake();
+                connection.completeHandshake(Lane.INTERACTIVE);
             }
             connection.writeBytes(bytes);
 

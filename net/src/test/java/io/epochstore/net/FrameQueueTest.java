@@ -17,18 +17,19 @@ class FrameQueueTest {
 
     @Test
     void keepsSmallAndBulkFramesInOrderWithTheCodecsBytes() {
+        ByteBuf directContent = createDirectBuffer(Limits.CHUNK_BYTES);
         List<Response> responses = List.of(
                 Response.DONE,
                 new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES)),
                 new Response.Content(1, 2, createContent(100)),
-                new Response.Content(1, 2, new Payload(List.of(createDirectBuffer(Limits.CHUNK_BYTES)))),
+                new Response.Content(1, 2, new Payload(List.of(directContent))),
                 new Response.Blobs(List.of(createBlob(5000), createBlob(0), createBlob(300_000), createBlob(7))),
                 new Response.Content(1, 2, createContent(Limits.MAX_INLINE_BYTES + 1)));
         ByteBuf expected = Unpooled.buffer();
         for (Response response : responses) {
             byte[] body = Response.CODEC.encode(response);
             expected.writeInt(Long.BYTES + body.length).writeLong(7).writeBytes(body);
-            assertThat(queue.addFrame(7, Response.CODEC, response, Integer.MAX_VALUE))
+            assertThat(queue.addFrame(7, 0, Response.CODEC, response, Integer.MAX_VALUE))
                     .isEqualTo(Integer.BYTES + Long.BYTES + body.length);
         }
 
@@ -40,13 +41,14 @@ class FrameQueueTest {
         }
 
         assertThat(actual).isEqualTo(expected);
+        assertThat(directContent.release()).isTrue();
     }
 
     @Test
     void queuesNothingOfAnOversizedBulkFrame() {
         Response response = new Response.Content(1, 2, createContent(Limits.CHUNK_BYTES));
 
-        assertThat(queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES))
+        assertThat(queue.addFrame(7, 0, Response.CODEC, response, Limits.CHUNK_BYTES))
                 .isEqualTo(FrameQueue.TOO_LARGE);
         assertThat(queue.isEmpty()).isTrue();
     }
@@ -56,8 +58,8 @@ class FrameQueueTest {
         ByteBuf buffer = createDirectBuffer(Limits.CHUNK_BYTES);
         Response response = new Response.Content(1, 2, new Payload(List.of(buffer)));
 
-        queue.addFrame(7, Response.CODEC, response, Limits.CHUNK_BYTES);
-        queue.addFrame(8, Response.CODEC, response, Integer.MAX_VALUE);
+        queue.addFrame(7, 0, Response.CODEC, response, Limits.CHUNK_BYTES);
+        queue.addFrame(8, 0, Response.CODEC, response, Integer.MAX_VALUE);
         buffer.release();
         assertThat(buffer.refCnt()).isOne();
 

@@ -40,8 +40,17 @@ final class RpcFixture implements AutoCloseable {
 
     final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
     final NettyEventLoop serverLoop = new NettyEventLoop("server", uncaughtExceptions::add);
-    final NettyEventLoop clientLoop = new NettyEventLoop("client", uncaughtExceptions::add);
-    final NettyTransport transport = new NettyTransport(clientLoop, CLUSTER_ID, null);
+    final NettyEventLoop clientLoop;
+    final NettyTransport transport;
+
+    RpcFixture() {
+        this(HostResolver.SHARED);
+    }
+
+    RpcFixture(HostResolver resolver) {
+        clientLoop = new NettyEventLoop("client", uncaughtExceptions::add, resolver);
+        transport = new NettyTransport(clientLoop, CLUSTER_ID, null);
+    }
 
     static ServerConfig createConfig(UUID clusterId, int port, Credentials credentials) {
         return new ServerConfig(clusterId, "node-1", HOST, port, credentials, false);
@@ -62,7 +71,8 @@ final class RpcFixture implements AutoCloseable {
         CompletableFuture<Response> future = new CompletableFuture<>();
         Lane lane = request instanceof StageChunk ? Lane.STREAM : Lane.INTERACTIVE;
         clientLoop.execute(() -> sender.sendRequest(target, lane, request, timeout.toNanos(), response -> {
-            if (!future.complete(response)) {
+            // The response only lends its content.
+            if (!future.complete(Response.CODEC.decode(Response.CODEC.encode(response)))) {
                 throw new IllegalStateException("the handler was called twice");
             }
         }));

@@ -18,6 +18,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.admission.ServerAdmission;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -72,8 +73,7 @@ class RpcTest {
     @Test
     void matchesReorderedResponsesOfAllSizesToTheirRequests() {
         Endpoint server = fixture.startServer((request, responder) -> fixture.serverLoop.schedule(
-                fixture.serverLoop.getRandom().nextLong(2_000_000),
-                () -> ECHO_HANDLER.handleRequest(request, responder)));
+                fixture.serverLoop.getRandom().nextLong(2_000_000), prepareEcho(request, responder)));
         SplittableRandom random = new SplittableRandom(1);
         List<byte[]> contents = new ArrayList<>();
         List<CompletableFuture<Response>> responses = new ArrayList<>();
@@ -127,6 +127,8 @@ class RpcTest {
 
         first.close();
         assertFailure(pending.join(), ErrorCode.UNREACHABLE, "node-1");
+        // During the backoff, requests fail as the pending one did.
+        waitUntil(() -> !fixture.pingServer(server).equals(pending.join()));
         assertFailure(fixture.pingServer(server), ErrorCode.UNREACHABLE, "refused");
 
         fixture.startServer(createConfig(CLUSTER_ID, server.port(), null), ECHO_HANDLER);
@@ -206,7 +208,7 @@ class RpcTest {
                 })
                 .toList();
         Endpoint server = fixture.startServer((request, responder) -> {
-            answers.add(() -> ECHO_HANDLER.handleRequest(request, responder));
+            answers.add(prepareEcho(request, responder));
             if (answers.size() == contents.size()) {
                 answers.forEach(Runnable::run);
             }
@@ -293,11 +295,11 @@ class RpcTest {
     }
 
     @Test
-    void stopsReadingAConnectionWhoseRequestsPileUp() {
+    void startsOnlyAConnectionsShareOfItsLargeReads() {
         Endpoint server = fixture.startServer((request, responder) ->
                 (request instanceof Read ? holdingHandler : ECHO_HANDLER).handleRequest(request, responder));
         Request read = new Read(1, DIGEST, 0, Limits.CHUNK_BYTES);
-        int limit = (int) (ServerConnection.MAX_CONNECTION_BYTES / Limits.CHUNK_BYTES);
+        int limit = (int) (ServerAdmission.DEFAULT_MEMORY_BYTES * 5 / 8 / 3 / Limits.CHUNK_BYTES);
         List<CompletableFuture<Response>> responses = Stream.generate(
                         () -> fixture.sendRequest(fixture.transport, server, read, TIMEOUT))
                 .limit(3L * limit)
@@ -317,17 +319,17 @@ class RpcTest {
     }
 
     @Test
-    void shedsRequestsPastTheLimitOfTheWholeServer() {
+    void shedsLargeReadsThatFindNoMemoryInHalfOfTheirTimeout() {
         Endpoint server = fixture.startServer(holdingHandler);
         Request read = new Read(1, DIGEST, 0, Limits.CHUNK_BYTES);
         CompletableFuture<?>[] responses = Stream.generate(
                         () -> new NettyTransport(fixture.clientLoop, CLUSTER_ID, null))
                 .limit(97)
-                .map(transport -> fixture.sendRequest(transport, server, read, TIMEOUT))
+                .map(transport -> fixture.sendRequest(transport, server, read, Duration.ofSeconds(4)))
                 .toArray(CompletableFuture[]::new);
 
         assertFailure((Response) CompletableFuture.anyOf(responses).join(), ErrorCode.OVERLOADED, "too many requests");
-        assertThat(heldResponders).hasSize(96);
+        assertThat(heldResponders).hasSize(78);
     }
 
     @Test
@@ -335,7 +337,7 @@ class RpcTest {
         Endpoint server = fixture.startServer((request, responder) ->
                 (request instanceof Put ? holdingHandler : ECHO_HANDLER).handleRequest(request, responder));
         Request put = new Put(1, DIGEST, new byte[Limits.MAX_INLINE_BYTES]);
-        int maxCount = (int) (RpcServer.SMALL_WRITE_LIMIT_BYTES / Limits.MAX_INLINE_BYTES);
+        int maxCount = (int) (ServerAdmission.DEFAULT_MEMORY_BYTES / 3 / Limits.MAX_INLINE_BYTES);
 
         for (int count = 0; count < maxCount; count++) {
             var _ = fixture.sendRequest(fixture.transport, server, put, TIMEOUT);
@@ -375,5 +377,11 @@ class RpcTest {
         assertThatThrownBy(() -> fixture.startServer(createConfig(CLUSTER_ID, port, null), ECHO_HANDLER))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining(HOST + ":" + port);
+    }
+
+    /** Returns a task that answers {@code request}, whose payload is retained until then. */
+    private static Runnable prepareEcho(Request request, Consumer<Response> responder) {
+        Consumer<Response> releasingResponder = ((Put) request).payload().retainUntil(responder);
+        return () -> ECHO_HANDLER.handleRequest(request, releasingResponder);
     }
 }

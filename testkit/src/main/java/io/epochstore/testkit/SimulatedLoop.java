@@ -22,6 +22,8 @@ public final class SimulatedLoop implements EventLoop {
     private final List<Scheduler.Event> deferredEvents = new ArrayList<>();
     private final List<Runnable> killListeners = new ArrayList<>();
     private long wallClockOffsetMillis;
+    private long pauseNanos;
+    private long resumeNanos;
     private boolean isPaused;
     private boolean isKilled;
 
@@ -50,10 +52,16 @@ public final class SimulatedLoop implements EventLoop {
 
     /** Defers the process's tasks and incoming messages until {@link #resume}. Its clocks keep running. */
     public void pause() {
+        if (!isPaused) {
+            pauseNanos = scheduler.readNanos();
+        }
         isPaused = true;
     }
 
     public void resume() {
+        if (isPaused) {
+            resumeNanos = scheduler.readNanos();
+        }
         isPaused = false;
         deferredEvents.forEach(event -> scheduler.enqueue(0, event));
         deferredEvents.clear();
@@ -96,6 +104,11 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> callback) {
         schedule(random.nextLong(MAX_OFFLOAD_NANOS), () -> callback.accept(work.get()));
+    }
+
+    /** Tasks take no simulated time, so only the backlog of a pause has waited. */
+    long getQueueDelayNanos() {
+        return scheduler.readNanos() == resumeNanos ? resumeNanos - pauseNanos : 0;
     }
 
     /** Returns whether {@code event} may run now. A paused loop keeps it for {@link #resume}. */

@@ -1,6 +1,8 @@
 package io.epochstore.testkit;
 
+import io.epochstore.core.admission.ServerAdmission;
 import io.epochstore.core.codec.Codec;
+import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +36,8 @@ public final class SimulatedNetwork {
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
     private MessageFilter filter = (source, target, message) -> false;
     private boolean isEncodingEnabled;
+    private long serverMemoryBytes = ServerAdmission.DEFAULT_MEMORY_BYTES;
+    private int processCount;
 
     public SimulatedNetwork(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -45,7 +49,7 @@ public final class SimulatedNetwork {
      * to the address fail with {@code UNREACHABLE}; to model a silent machine, {@link #isolate} it as well.
      */
     public SimulatedTransport attach(Endpoint endpoint, SimulatedLoop loop) {
-        SimulatedTransport transport = new SimulatedTransport(this, endpoint, loop);
+        SimulatedTransport transport = new SimulatedTransport(this, endpoint, loop, processCount++, serverMemoryBytes);
         transports.put(new Address(endpoint.host(), endpoint.port()), transport);
         return transport;
     }
@@ -61,6 +65,11 @@ public final class SimulatedNetwork {
     /** Sets whether requests and responses pass through their codecs, which is slower and checks the wire format. */
     public void setEncodingEnabled(boolean isEnabled) {
         isEncodingEnabled = isEnabled;
+    }
+
+    /** Sets the memory budget of the processes that are attached from now on. A small one makes requests wait and be shed. */
+    public void setServerMemoryBytes(long byteCount) {
+        serverMemoryBytes = byteCount;
     }
 
     public void addObserver(NetworkObserver observer) {
@@ -128,8 +137,9 @@ public final class SimulatedNetwork {
         return transports.get(new Address(target.host(), target.port()));
     }
 
+    /** Always copies a message with content, which its sender only lends. */
     <T> T copyMessage(Codec<T> codec, T message) {
-        return isEncodingEnabled ? codec.decode(codec.encode(message)) : message;
+        return isEncodingEnabled || message instanceof PayloadCarrier ? codec.decode(codec.encode(message)) : message;
     }
 
     /** Runs {@code delivery} once for each copy of {@code message} that arrives, on {@code targetLoop} if given. */

@@ -74,6 +74,11 @@ public final class ConnectionAdmission {
         lastExemptSendNanos = loop.readNanos() - QUIET_INTERVAL_NANOS;
     }
 
+    /** Whether the budget covers a body of this size while it is received. */
+    public static boolean isLargeBody(int bodyBytes) {
+        return REQUEST_OVERHEAD_BYTES + bodyBytes > ConnectionMemory.MAX_SMALL_BYTES;
+    }
+
     /**
      * Decides on the next request. The input must not be paused.
      *
@@ -93,7 +98,7 @@ public final class ConnectionAdmission {
             refuseRequest(requestId, server.expiredFailure);
             return Verdict.REFUSED;
         }
-        if (requestBytes > ConnectionMemory.MAX_SMALL_BYTES) {
+        if (isLargeBody(bodyBytes)) {
             return reserveBody();
         }
         if (server.shedder.shouldShed(loopDelayNanos, nowNanos) && !tryExempt(sendNanos, nowNanos)) {
@@ -105,6 +110,10 @@ public final class ConnectionAdmission {
 
     /** Starts the admitted request, now or when there is memory for its response. */
     public void startRequest(long requestId, Request request) {
+        if (isBodyReserved && Deadline.isExpired(deadlineNanos, loop.readNanos())) {
+            refuseRequest(requestId, server.expiredFailure);
+            return;
+        }
         int byteCount = isBodyReserved ? requestBytes : requestBytes + estimateResponseBytes(request);
         MemoryAccount account = memory.selectAccount(requestClass, byteCount);
         if (isBodyReserved) {

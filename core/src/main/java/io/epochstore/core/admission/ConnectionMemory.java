@@ -14,7 +14,7 @@ final class ConnectionMemory {
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long OVERCOMMITTED_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long CONTENDED_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long CONTENDED_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     final MemoryAccount controlAccount;
     final MemoryAccount queryAccount;

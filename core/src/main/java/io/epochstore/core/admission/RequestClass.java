@@ -33,7 +33,12 @@ public enum RequestClass {
                 BlobRequest.GetFreshEpoch.class);
         CONTROL.assignTypes(LedgerRequest.class.getPermittedSubclasses());
         WRITE.assignTypes(BlobRequest.Put.class, BlobRequest.Commit.class, BlobRequest.Forward.class);
-        TRANSFER.assignTypes(BlobRequest.Read.class, BlobRequest.StageChunk.class, SyncRequest.FetchBlobs.class);
+        TRANSFER.assignTypes(
+                BlobRequest.Read.class,
+                BlobRequest.OpenUpload.class,
+                BlobRequest.StageChunk.class,
+                BlobRequest.AbortUpload.class,
+                SyncRequest.FetchBlobs.class);
     }
 
     /** Returns the class of the request whose encoding starts with {@code tag}. */

@@ -31,8 +31,8 @@ public final class ServerAdmission {
         memoryFailure = new Failure(ErrorCode.OVERLOADED, serverName + " has too many requests in progress");
     }
 
-    /** Whether a request waits for memory. Connections should then read no further than they must. */
+    /** Whether a request waits for memory, or slow clients hold some. Connections then read no more than they must. */
     public boolean isMemoryScarce() {
-        return budget.hasWaiters();
+        return budget.hasWaiters() || budget.getPool(Priority.SLOW).getUsedBytes() > 0;
     }
 }

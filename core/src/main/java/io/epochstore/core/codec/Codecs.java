@@ -1,7 +1,6 @@
 package io.epochstore.core.codec;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.version.ProcessVersion;
@@ -254,10 +253,10 @@ public final class Codecs {
     private static void writePayload(ByteBuf output, Payload payload) {
         writeVarLong(output, payload.getLength());
         if (payload.getLength() > Limits.MAX_INLINE_BYTES) {
-            FileRange range = payload.findRange();
-            output.writeBoolean(range != null);
-            if (range != null) {
-                output.writeInt(range.checksum());
+            Integer checksum = payload.findRangeChecksum();
+            output.writeBoolean(checksum != null);
+            if (checksum != null) {
+                output.writeInt(checksum);
             }
         }
         payload.writeTo(output);

@@ -9,7 +9,10 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Builds every TLS context. New key material gets new contexts, so that no session of the old material can be resumed. */
+/**
+ * Builds every TLS context. New key material gets new contexts, so that no session of the old material can be resumed. Netty
+ * selects BoringSSL where its native library loads, and otherwise the JDK's provider. See {@code journal/tls.md}.
+ */
 final class TlsContexts {
     private static final String RPC_TLS_VERSION = "TLSv1.3";
 

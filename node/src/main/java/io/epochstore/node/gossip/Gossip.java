@@ -73,9 +73,11 @@ public final class Gossip implements Suspicion {
         members = map.nodes();
         NodeInfo self = map.findNode(nodeName);
         ownId = self == null || self.state() == NodeState.RETIRED ? NO_NODE_ID : self.id();
-        peers.setMembers(members.stream()
+        List<NodeInfo> otherNodes = members.stream()
                 .filter(node -> ownId != NO_NODE_ID && node.id() != ownId && node.state() != NodeState.RETIRED)
-                .toList());
+                .toList();
+        peers.setMembers(otherNodes);
+        otherNodes.forEach(node -> transport.prefetchAddress(node.endpoint()));
     }
 
     @Override

@@ -1,0 +1,50 @@
+package io.epochstore.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Waits for the first bytes of an accepted connection, and moves it to the thread of the lane that its hello names. */
+final class LaneRouter {
+    private final Channel channel;
+    private final NettyEventLoop loop;
+    private final Runnable onRouted;
+    private final InputHolder holder = new InputHolder(this::handleInput);
+    private final Future<?> timer;
+
+    private LaneRouter(Channel channel, NettyEventLoop loop, Runnable onRouted) {
+        this.channel = channel;
+        this.loop = loop;
+        this.onRouted = onRouted;
+        timer = channel.eventLoop()
+                .schedule(
+                        () -> channel.close(channel.voidPromise()),
+                        ServerConnection.HANDSHAKE_TIMEOUT_NANOS,
+                        TimeUnit.NANOSECONDS);
+    }
+
+    /** Has {@code onRouted} append the connection's handler, on the channel's final thread. */
+    static void routeChannel(Channel channel, NettyEventLoop loop, Runnable onRouted) {
+        channel.pipeline().addLast(new LaneRouter(channel, loop, onRouted).holder);
+    }
+
+    private void handleInput(ByteBuf bytes) {
+        boolean isFirstRead = timer.cancel(false);
+        if (!isFirstRead) {
+            return;
+        }
+        EventLoop thread = loop.selectSocketThread(Handshake.peekLane(bytes));
+        if (thread.inEventLoop()) {
+            startConnection();
+        } else {
+            ChannelHandoff.moveChannel(channel, thread, this::startConnection);
+        }
+    }
+
+    private void startConnection() {
+        onRouted.run();
+        holder.replayInput();
+    }
+}

@@ -1,0 +1,28 @@
+package io.epochstore.net;
+
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The pause between the connections to one endpoint. It is random, so that clients that failed together do not retry together. */
+final class ReconnectBackoff {
+    private static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A refused connection costs the server nothing, and a short pause finds it soon after its restart. */
+    private static final long MAX_CONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private long limitNanos;
+
+    /** Returns the pause after another failure: between half and all of a limit that doubles. */
+    long drawDelayNanos(RandomGenerator random, boolean hasFailedInTlsHandshake) {
+        limitNanos = hasFailedInTlsHandshake
+                ? Math.clamp(2 * limitNanos, MAX_CONNECT_NANOS, MAX_NANOS)
+                : Math.clamp(2 * limitNanos, MIN_NANOS, MAX_CONNECT_NANOS);
+        return random.nextLong(limitNanos / 2, limitNanos + 1);
+    }
+
+    void reset() {
+        limitNanos = 0;
+    }
+}
