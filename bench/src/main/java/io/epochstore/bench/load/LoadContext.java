@@ -31,4 +31,12 @@ public record LoadContext(
                 share,
                 Runtime.getRuntime().maxMemory() / 4);
     }
+
+    public LoadContext withInstances(List<ClientInstance> newInstances) {
+        return new LoadContext(seed, catalog, preload, newInstances, share, memoryBytes);
+    }
+
+    public LoadContext withMemoryBytes(long newMemoryBytes) {
+        return new LoadContext(seed, catalog, preload, instances, share, newMemoryBytes);
+    }
 }

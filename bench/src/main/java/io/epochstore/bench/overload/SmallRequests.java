@@ -43,7 +43,10 @@ final class SmallRequests {
         this.context = context;
         ClientFactory factory = context.clients();
         List<ClientInstance> clients = factory.createGroup(clientCount, clientCount, factory::createDefaultClient);
-        load = LoadContext.create(createWorkload(List.of()), 0, clients, Share.WHOLE);
+        // With the usual limit, the generator would shed a surge's reads before the client had to. They hold no
+        // content.
+        load = LoadContext.create(createWorkload(List.of()), 0, clients, Share.WHOLE)
+                .withMemoryBytes(Runtime.getRuntime().maxMemory());
         // Other clients write the preload and read back, so that the measured ones open no connections in advance.
         List<ClientInstance> auditClients = factory.createGroup(clientCount, clientCount, factory::createJavaClient);
         List<ClientInstance> auditInstances = IntStream.range(0, clientCount)
@@ -51,8 +54,7 @@ final class SmallRequests {
                         .get(index)
                         .withAcknowledgedBlobs(clients.get(index).acknowledgedBlobs()))
                 .toList();
-        blobs = new BlobSet(new LoadContext(
-                load.seed(), load.catalog(), load.preload(), auditInstances, Share.WHOLE, load.memoryBytes()));
+        blobs = new BlobSet(load.withInstances(auditInstances));
         blobs.writePreload();
     }
 
