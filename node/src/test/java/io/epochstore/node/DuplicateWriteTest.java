@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Commit;
@@ -121,6 +122,19 @@ class DuplicateWriteTest extends NodeTestBase {
         damageCopy(0, LARGE_CONTENT, Damage.CORRUPT);
 
         assertFailure(call(0, new Commit(ledger.getEpoch(), LARGE_DIGEST, 0, epoch)), ErrorCode.CONTENT_NEEDED);
+    }
+
+    @Test
+    void verificationBeforeADeclaredLossDoesNotCount() {
+        uploadLargeBlob(1);
+        damageCopy(0, LARGE_CONTENT, Damage.CORRUPT);
+        diskLatency = Duration.ofMillis(200);
+        long nextEpoch = epoch + 1;
+        ledger.publishDelta(new MapDelta(
+                nextEpoch, List.of(), List.of(), List.of(), null, List.of(new LostDigest(LARGE_DIGEST, nextEpoch)), 0));
+        waitUntil(() -> nodes.getFirst().getReportedEpoch() == nextEpoch);
+
+        assertFailure(call(0, new Commit(nextEpoch, LARGE_DIGEST, 0, epoch)), ErrorCode.CONTENT_NEEDED);
     }
 
     @Test

@@ -110,7 +110,8 @@ public final class WriteHandler {
             if (upload != null) {
                 upload.commit(acknowledger.beginAcknowledgment(request.epoch(), upload.getSize(), false, responder));
             } else if (state == CopyState.DURABLE
-                    && request.verifiedEpoch() < context.view().getSelf().incarnation()) {
+                    && (request.verifiedEpoch() < context.view().getSelf().incarnation()
+                            || context.store().isDeclaredLost(request.digest()))) {
                 context.store().verifyBlob(request.digest(), result -> commitStoredCopy(request, result, responder));
             } else {
                 commitStoredCopy(request, state, responder);
