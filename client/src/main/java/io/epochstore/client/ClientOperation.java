@@ -22,9 +22,6 @@ abstract class ClientOperation {
     /** How often a waiting operation looks for a newer map, which may assign other nodes. */
     private static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** An operation is late in this last fraction of its timeout. */
-    private static final int LATE_TIMEOUT_DIVISOR = 5;
-
     /** From this tick on an operation is stalled: it requests a newer map and stops skipping slow or suspected nodes. */
     private static final int STALLED_TICK_COUNT = 4;
 
@@ -35,6 +32,9 @@ abstract class ClientOperation {
             ErrorCode.INCOMPATIBLE_VERSION,
             ErrorCode.NO_SPACE,
             ErrorCode.NO_QUORUM);
+
+    private static final Failure SHED_FAILURE = new Failure(
+            ErrorCode.UNAVAILABLE, "this client has offered more than the replicas can serve for several seconds");
 
     final OperationContext context;
     final long startNanos;
@@ -99,11 +99,20 @@ abstract class ClientOperation {
 
     /** Creates an entry for a {@link RequestWindow}, which runs {@code callback} and then advances the operation. */
     final RequestWindow.Waiter createWaiter(Runnable callback) {
-        return new RequestWindow.Waiter(getDeadlineNanos() - context.timeoutNanos / LATE_TIMEOUT_DIVISOR, () -> {
+        return new RequestWindow.Waiter(context.loop.readNanos(), getDeadlineNanos(), context.timeoutNanos, hasSlot -> {
+            if (!hasSlot && !canFinishWithoutSlot()) {
+                handleDeadline(SHED_FAILURE);
+                return;
+            }
             callback.run();
             resumeTicks();
             advance();
         });
+    }
+
+    /** Whether the requests that are already sent could complete the operation, which is then not shed. */
+    boolean canFinishWithoutSlot() {
+        return false;
     }
 
     final void resumeTicks() {

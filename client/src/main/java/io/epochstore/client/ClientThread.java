@@ -3,6 +3,7 @@ package io.epochstore.client;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -91,10 +92,6 @@ final class ClientThread {
                 uncaughtException.set(cause);
             }
         }
-        if (eventLoop.getNettyLoop().isShuttingDown() && !failureHandlers.isEmpty()) {
-            failOperations(
-                    new OperationFailedException(new Failed(ErrorCode.UNAVAILABLE, "the client's thread is closed")));
-        }
     }
 
     private void replaceClient(Throwable cause) {
@@ -107,7 +104,8 @@ final class ClientThread {
     }
 
     void failOperations(Throwable exception) {
-        failureHandlers.forEach(onFailure -> failOperation(onFailure, exception));
+        // A copy, since a caller may answer the failure with a new operation.
+        List.copyOf(failureHandlers).forEach(onFailure -> failOperation(onFailure, exception));
     }
 
     /** The handler stays registered if it throws, so that the next recovery calls it again. */

@@ -20,7 +20,7 @@ final class ClusterSource implements BlobSource {
         /** For a reader that hashes the blob, and can start again. */
         NONE,
         /**
-         * For a reader that hashes the blob, and cannot take a chunk back. A record is verified with its first part only, and
+         * For a reader that hashes the blob, and cannot take a chunk back. A node verifies a record once for all its parts, and
          * not at all if it is the whole blob, which the reader gets after the digest has matched.
          */
         EVERY_RECORD,
@@ -34,6 +34,11 @@ final class ClusterSource implements BlobSource {
     private final Set<Peer> servingPeers = new LinkedHashSet<>();
     private @Nullable Peer holder;
     private Payload firstChunk = Payload.EMPTY;
+
+    /** The node that has served the latest part of the record {@link #verifiedRecordIndex}. */
+    private @Nullable Peer verifiedPeer;
+
+    private long verifiedRecordIndex;
 
     ClusterSource(OperationContext context, Digest digest, long size, @Nullable Peer holder, Check check) {
         this.context = context;
@@ -63,9 +68,14 @@ final class ClusterSource implements BlobSource {
             callback.accept(new ChunkResult.Chunk(firstChunk));
             return;
         }
-        var query = new ReadQuery.Range(digest, size, offset, length, chooseVerifier(offset, length));
+        long recordIndex = offset / Limits.CHUNK_BYTES;
+        boolean isRecordVerified = check == Check.EVERY_RECORD && recordIndex == verifiedRecordIndex;
+        var query = new ReadQuery.Range(
+                digest, size, offset, length, chooseVerifier(offset, length), isRecordVerified ? verifiedPeer : null);
         ReadOperation.startRead(context, query, holder, (result, servingPeer) -> {
             recordHolder(servingPeer);
+            verifiedPeer = servingPeer;
+            verifiedRecordIndex = recordIndex;
             callback.accept(
                     switch (result) {
                         case GetResult.Found found -> new ChunkResult.Chunk(found.payload());
@@ -101,11 +111,12 @@ final class ClusterSource implements BlobSource {
     }
 
     private ReadQuery.Verifier chooseVerifier(long offset, int length) {
-        boolean startsRecord = offset % Limits.CHUNK_BYTES == 0;
-        if (check == Check.NONE || (check == Check.EVERY_RECORD && (length == size || !startsRecord))) {
+
+        if (check == Check.NONE || (check == Check.EVERY_RECORD && length == size)) {
             return ReadQuery.Verifier.BLOB_DIGEST;
         }
-        boolean isWholeRecord = startsRecord && length == Math.min(Limits.CHUNK_BYTES, size - offset);
+        boolean isWholeRecord =
+                offset % Limits.CHUNK_BYTES == 0 && length == Math.min(Limits.CHUNK_BYTES, size - offset);
         return isWholeRecord ? ReadQuery.Verifier.STORED_CHECKSUM : ReadQuery.Verifier.NODE;
     }
 }

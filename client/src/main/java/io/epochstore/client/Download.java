@@ -43,7 +43,7 @@ final class Download {
         this.sink = sink;
         this.callback = callback;
         ChunkBudget sinkBudget = sink.findBudget();
-        budget = sinkBudget != null ? sinkBudget : context.readAhead.createBudget();
+        budget = sinkBudget != null ? sinkBudget : context.readPacer.limitBudget(context.readAhead.createBudget());
         needsPermit = sinkBudget == null && sink.canRestart();
     }
 

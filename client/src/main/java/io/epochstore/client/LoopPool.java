@@ -116,11 +116,19 @@ final class LoopPool {
     private void superviseThreads() {
         while (!isClosed) {
             try {
-                threads.forEach(ClientThread::recoverIfNeeded);
+                threads.forEach(LoopPool::superviseThread);
             } catch (OutOfMemoryError _) {
                 // The next pass tries again. Logging would allocate.
             }
             LockSupport.parkNanos(RECOVERY_INTERVAL_NANOS);
+        }
+    }
+
+    private static void superviseThread(ClientThread thread) {
+        thread.recoverIfNeeded();
+        if (thread.getLoop().eventLoop().getNettyLoop().isShuttingDown()) {
+            // An error inside Netty has ended the thread, which drops all tasks from now on.
+            thread.failOperations(new OperationFailedException(CLOSED));
         }
     }
 

@@ -22,7 +22,6 @@ final class OperationContext {
     private static final int MAX_HASH_PASSES = 16;
     private static final long MIN_CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long BULK_READ_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final EventLoop loop;
     final Router router;
@@ -36,6 +35,7 @@ final class OperationContext {
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
     final SizePredictor sizePredictor;
+    final ReadPacer readPacer;
     final ReadAheadPool readAhead;
     final TransferSlots downloads;
     final TransferSlots uploads;
@@ -66,7 +66,8 @@ final class OperationContext {
         chunkTimeoutNanos = Math.max(MIN_CHUNK_TIMEOUT_NANOS, timeoutNanos / 2);
         router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
-        bulkReadTicks = new TickQueue(loop, () -> BULK_READ_TICK_NANOS);
+        readPacer = new ReadPacer(timeoutNanos);
+        bulkReadTicks = new TickQueue(loop, readPacer::getHedgeDelayNanos);
         writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);
         sizePredictor = new SizePredictor(loop);
         readAhead = new ReadAheadPool(config.maxChunkCount() - config.getMaxTransferCount());

@@ -5,6 +5,7 @@ import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TrafficClass;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
@@ -84,6 +85,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     @Override
     boolean isWaiting() {
         return waiter != null;
+    }
+
+    @Override
+    boolean canFinishWithoutSlot() {
+        return answers != null && answers.countAnswers(Answer.PENDING) > 0;
     }
 
     /** Returns the index of the node to ask next, or -1. */
@@ -195,7 +201,10 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         askNodes();
         if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
             boolean isHedge = answers != null && answers.countAnswers(Answer.PENDING) > 0;
-            if (!isHedge || context.router.getHedgePolicy().tryAcquireHedge()) {
+            // On a slow link, every further copy of a large response delays the pending one.
+            boolean mayHedge = trafficClass == TrafficClass.SMALL_READ
+                    || askedSeedCount < context.router.listSeeds().size();
+            if (!isHedge || (mayHedge && context.router.getHedgePolicy().tryAcquireHedge())) {
                 askSeeds();
             }
         }
@@ -290,8 +299,18 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
-        long timeoutNanos = trafficClass == TrafficClass.BULK_READ ? context.chunkTimeoutNanos : REQUEST_TIMEOUT_NANOS;
-        peer.sendContentRequest(trafficClass, query.createRequest(epoch), query.getBulkBytes(), timeoutNanos, handler);
+        BlobRequest request = query.createRequest(epoch, peer);
+        if (trafficClass == TrafficClass.SMALL_READ) {
+            peer.sendContentRequest(trafficClass, request, 0, REQUEST_TIMEOUT_NANOS, handler);
+            return;
+        }
+        long sendNanos = context.loop.readNanos();
+        peer.sendContentRequest(trafficClass, request, query.getBulkBytes(), context.chunkTimeoutNanos, response -> {
+            if (!isFinished() && response instanceof Content content) {
+                context.readPacer.recordLatency(content.payload().getLength(), context.loop.readNanos() - sendNanos);
+            }
+            handler.accept(response);
+        });
     }
 
     /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */

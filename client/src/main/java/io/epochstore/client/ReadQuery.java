@@ -1,11 +1,13 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.Peer;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.Response.Content;
+import org.jspecify.annotations.Nullable;
 
 /** What one read asks of a node, and which answers are valid. */
 sealed interface ReadQuery {
@@ -20,7 +22,7 @@ sealed interface ReadQuery {
 
     Digest digest();
 
-    BlobRequest createRequest(long epoch);
+    BlobRequest createRequest(long epoch, Peer target);
 
     boolean isValid(Content content);
 
@@ -43,7 +45,7 @@ sealed interface ReadQuery {
     /** The whole blob if it is small, and otherwise its size. */
     record Inline(Digest digest) implements ReadQuery {
         @Override
-        public BlobRequest createRequest(long epoch) {
+        public BlobRequest createRequest(long epoch, Peer target) {
             return new ReadInline(epoch, digest);
         }
 
@@ -63,7 +65,7 @@ sealed interface ReadQuery {
      */
     record FirstChunk(Digest digest, boolean canRestart) implements ReadQuery {
         @Override
-        public BlobRequest createRequest(long epoch) {
+        public BlobRequest createRequest(long epoch, Peer target) {
             return new Read(epoch, digest, 0, Limits.CHUNK_BYTES, true);
         }
 
@@ -87,7 +89,7 @@ sealed interface ReadQuery {
     /** Only the size. */
     record Size(Digest digest) implements ReadQuery {
         @Override
-        public BlobRequest createRequest(long epoch) {
+        public BlobRequest createRequest(long epoch, Peer target) {
             return new Read(epoch, digest, 0, 0);
         }
 
@@ -97,11 +99,21 @@ sealed interface ReadQuery {
         }
     }
 
-    /** A range of a blob whose size is known. */
-    record Range(Digest digest, long size, long offset, int length, Verifier verifier) implements ReadQuery {
+    /**
+     * A range of a blob whose size is known.
+     *
+     * @param verifiedPeer a node that has just verified the range's record for this transfer, and need not do so again
+     */
+    record Range(
+            Digest digest,
+            long size,
+            long offset,
+            int length,
+            Verifier verifier,
+            @Nullable Peer verifiedPeer) implements ReadQuery {
         @Override
-        public BlobRequest createRequest(long epoch) {
-            return new Read(epoch, digest, offset, length, verifier != Verifier.NODE);
+        public BlobRequest createRequest(long epoch, Peer target) {
+            return new Read(epoch, digest, offset, length, verifier != Verifier.NODE || target.equals(verifiedPeer));
         }
 
         @Override

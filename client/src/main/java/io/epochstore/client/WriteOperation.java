@@ -107,6 +107,15 @@ final class WriteOperation extends ClientOperation {
         return hasQueuedReplica;
     }
 
+    @Override
+    boolean canFinishWithoutSlot() {
+        int sentCount = 0;
+        for (ReplicaWrite replica : replicas) {
+            sentCount += replica.isQueued() || replica.hasFailed() ? 0 : 1;
+        }
+        return !isSaved && sentCount >= ReplicaSet.WRITE_QUORUM;
+    }
+
     /** The time counts from the last progress of an upload, so that a write in a queue that moves does not time out. */
     @Override
     long getDeadlineNanos() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.testkit.SimulatedLoop;
@@ -90,10 +92,13 @@ class DownloadTest {
 
         assertFailed(result, ErrorCode.DAMAGED_COPY);
         assertThat(received.size()).isEqualTo(20 * Limits.CHUNK_BYTES);
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+        assertThat(cluster.countRequests(BlobRequest.ReportDamage.class)).isOne();
     }
 
     @Test
     void readsOnlyAWindowAheadOfABlockedSinkAndStopsOnItsError() {
+        cluster.warmUpLargeReads();
         List<Consumer<Failed>> writeCallbacks = new ArrayList<>();
         List<GetResult> results = new ArrayList<>();
         cluster.client.download(digest, 0, Long.MAX_VALUE, (_, written) -> writeCallbacks.add(written), results::add);
@@ -106,5 +111,88 @@ class DownloadTest {
 
         assertThat(results).containsExactly(error);
         assertThat(cluster.client.getOperationCount()).isZero();
+    }
+
+    @Test
+    void readsOneChunkInOneRequestUntilASmallBlobIsRead() {
+        byte[] largeContent = ScriptedReplica.createContent(2, Limits.CHUNK_BYTES);
+        Digest largeDigest = cluster.storeBlob(largeContent, 1, 2, 3);
+        cluster.warmUpSizePrediction();
+
+        assertFound(cluster.get(largeDigest), largeContent);
+        assertThat(cluster.countRequests(BlobRequest.class)).isOne();
+        assertThat(cluster.get(new Digest(1, 2, 3, 4))).isInstanceOf(GetResult.NotFound.class);
+        assertFound(cluster.get(cluster.storeBlob(new byte[] {1}, 1, 2, 3)), new byte[] {1});
+        assertThat(cluster.countRequests(BlobRequest.ReadInline.class)).isZero();
+
+        assertFound(cluster.get(largeDigest), largeContent);
+        assertThat(cluster.countRequests(BlobRequest.ReadInline.class)).isOne();
+    }
+
+    @Test
+    void readsInSmallPiecesOnASlowLink() {
+        byte[] content = ScriptedReplica.createContent(2, Limits.CHUNK_BYTES);
+        for (int nodeId = 1; nodeId <= 5; nodeId++) {
+            cluster.delayResponses(
+                    nodeId, request -> Duration.ofMillis(request instanceof Read read ? read.maxLength() / 64 : 0));
+        }
+
+        assertFound(cluster.get(cluster.storeBlob(content, 1, 2, 3)), content);
+    }
+
+    @Test
+    void readsInThePiecesThatTheSinksBudgetPermitsAndReleasesThem() {
+        List<Integer> reservations = new ArrayList<>();
+        ByteArrayOutputStream received = new ByteArrayOutputStream();
+        class BudgetedSink implements ChunkSink, ChunkBudget {
+            @Override
+            public ChunkBudget findBudget() {
+                return this;
+            }
+
+            @Override
+            public int reserveChunk(int maxLength, boolean isRequired) {
+                return reservations.size() < 2 && reservations.add(Math.min(maxLength, 300_000))
+                        ? reservations.getLast()
+                        : 0;
+            }
+
+            @Override
+            public void releaseChunk(int length) {
+                assertThat(reservations.removeFirst()).isEqualTo(length);
+            }
+
+            @Override
+            public void writeChunk(Payload content, Consumer<Failed> callback) {
+                assertThat(reservations).contains(content.getLength());
+                received.writeBytes(content.toArray());
+                callback.accept(null);
+            }
+        }
+
+        GetResult result = cluster.await(
+                callback -> cluster.client.stream(digest, 0, Long.MAX_VALUE, new BudgetedSink(), callback));
+
+        assertThat(result).isInstanceOf(GetResult.Found.class);
+        assertThat(Digest.compute(received.toByteArray())).isEqualTo(digest);
+        assertThat(reservations).isEmpty();
+    }
+
+    @Test
+    void fillsOneArrayAtATimeIfTwoExceedTheirShareOfTheHeap() {
+        var config = new ClientConfig(
+                cluster.endpoints, ClientConfig.DEFAULT_TIMEOUT, 100, false, 112, CONTENT.length, null);
+        ProtocolClient client = cluster.createClient("limited", config);
+        List<GetResult> results = new ArrayList<>();
+
+        client.get(digest, results::add);
+        client.get(digest, results::add);
+        cluster.scheduler.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(5));
+
+        assertThat(cluster.replicas.stream().flatMap(replica -> replica.requests.stream()))
+                .filteredOn(request -> request instanceof Read read && read.offset() == 0)
+                .hasSize(1);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(results).hasSize(2).allSatisfy(result -> assertFound(result, CONTENT));
     }
 }

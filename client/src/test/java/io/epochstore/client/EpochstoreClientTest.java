@@ -4,14 +4,20 @@ import static io.epochstore.client.ScriptedReplica.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +29,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The public API, on real sockets and threads. */
 class EpochstoreClientTest {
@@ -38,6 +47,7 @@ class EpochstoreClientTest {
     private final List<RpcServer> servers = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private volatile ClusterMap map;
+    private List<ScriptedReplica> replicas;
     private EpochstoreClient client;
 
     @TempDir
@@ -45,7 +55,7 @@ class EpochstoreClientTest {
 
     @BeforeEach
     void startReplicas() {
-        List<ScriptedReplica> replicas = IntStream.rangeClosed(1, 3)
+        replicas = IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> new ScriptedReplica(id, () -> map))
                 .toList();
         for (ScriptedReplica replica : replicas) {
@@ -143,5 +153,64 @@ class EpochstoreClientTest {
 
         assertThatThrownBy(pending::join).hasCauseInstanceOf(OperationFailedException.class);
         assertThatThrownBy(() -> client.get(ABSENT)).hasMessageContaining("closed");
+    }
+
+    @Test
+    void rewritesAFileFromTheOnlyIntactReplica() throws IOException {
+        byte[] content = createContent(1, 3 * Limits.CHUNK_BYTES);
+        Digest digest = Digest.compute(content);
+        serverLoop.execute(() -> replicas.forEach(replica -> replica.blobs.put(digest, content)));
+        replicas.forEach(replica -> replica.flippedOffset = 5);
+        replicas.get((Route.getPrimaryIndex(digest) + 1) % 3).flippedOffset = -1;
+        Path output = directory.resolve("output");
+
+        client.get(digest, output);
+
+        assertThat(Digest.compute(Files.readAllBytes(output))).isEqualTo(digest);
+    }
+
+    @Test
+    void completesADownloadWhoseOutputThrowsAnError() {
+        Digest digest = client.put(createContent(1, 2 * Limits.CHUNK_BYTES)).digest();
+        OutputStream output = new ByteArrayOutputStream() {
+            @Override
+            public void write(byte[] bytes) {
+                throw new OutOfMemoryError("scripted");
+            }
+        };
+
+        assertThat(client.getAsync(digest, output))
+                .failsWithin(Duration.ofSeconds(20))
+                .withThrowableThat()
+                .withMessageContaining("scripted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsPendingOperationsAfterAnUncaughtErrorAndServesLaterOnes(boolean isThrownOnWorker) {
+        Digest digest = client.put(new byte[] {1}).digest();
+        serverLoop.execute(() ->
+                replicas.forEach(replica -> replica.override = request -> request instanceof BlobRequest.ReadInline
+                        ? new Response.Failure(ErrorCode.UNAVAILABLE, "busy")
+                        : null));
+        try (EpochstoreClient failingClient = EpochstoreClient.builder()
+                .seeds(endpoints)
+                .timeout(Duration.ofHours(1))
+                .build()) {
+            CompletableFuture<byte[]> pending = failingClient.getAsync(digest);
+            Supplier<String> task = () -> {
+                throw new OutOfMemoryError("scripted");
+            };
+            NettyEventLoop loop = failingClient.listLoops().getFirst().eventLoop();
+
+            loop.execute(isThrownOnWorker ? () -> loop.offload(task, _ -> {}) : task::get);
+
+            assertThat(pending)
+                    .failsWithin(Duration.ofSeconds(20))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(OperationFailedException.class)
+                    .withMessageContaining("scripted");
+            assertThat(failingClient.getSize(digest)).isOne();
+        }
     }
 }

@@ -58,6 +58,22 @@ class OverloadTest {
     }
 
     @Test
+    void hasNoBacklogTwoSecondsAfterALastingOverload() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
+        offerLoad(3 * REQUESTS_PER_SECOND, 10, _ -> startWrites(1));
+
+        offerLoad(REQUESTS_PER_SECOND / 2, 2, _ -> startWrites(1));
+
+        assertThat(cluster.client.getOperationCount()).isLessThan(10);
+        cluster.waitUntilIdle();
+        results.clear();
+        writeCount = 0;
+        startWrites(3 * REQUESTS_PER_SECOND);
+        cluster.waitUntilIdle();
+        assertAllSaved();
+    }
+
+    @Test
     void readsAtTheNodesRateUnderTwiceThatLoad() {
         int capacity = 3 * REQUESTS_PER_SECOND;
         List<Digest> digests = IntStream.range(0, 30_000)

@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -193,6 +194,23 @@ final class ScriptedCluster {
                 .isTrue();
         lastLatency = Duration.ofNanos(scheduler.readNanos() - startNanos);
         return results.getFirst();
+    }
+
+    /** Reads a large blob until the client's window is open, and forgets the requests. */
+    void warmUpLargeReads() {
+        Digest digest = storeBlob(new byte[4 * Limits.CHUNK_BYTES], 1, 2, 3);
+        assertThat(get(digest)).isInstanceOf(GetResult.Found.class);
+        replicas.forEach(replica -> replica.requests.clear());
+    }
+
+    /** Reads only large blobs until the client expects the next one to be large too, and forgets the requests. */
+    void warmUpSizePrediction() {
+        Digest digest = storeBlob(new byte[Limits.CHUNK_BYTES], 1, 2, 3);
+        for (int count = 0; count < 20; count++) {
+            assertThat(get(digest)).isInstanceOf(GetResult.Found.class);
+            scheduler.runFor(Duration.ofMillis(100));
+        }
+        replicas.forEach(replica -> replica.requests.clear());
     }
 
     /** Runs until the client's background work has ended, and fails if it never does. */

@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
@@ -66,8 +67,10 @@ final class ScriptedReplica implements RequestHandler {
     /** The entries of {@link #blobs} that fail their verification. */
     final Set<Digest> corruptDigests = new HashSet<>();
 
+    /** The offset at which every blob has a wrong byte that only a verification of its record detects, or -1. */
+    volatile long flippedOffset = -1;
+
     boolean hasLease = true;
-    int grantedChunkCount = Limits.UPLOAD_WINDOW_CHUNKS;
 
     /** Returns the response to a request, or null for the normal one. */
     Function<Request, Response> override = _ -> null;
@@ -185,8 +188,22 @@ final class ScriptedReplica implements RequestHandler {
             return new Failure(ErrorCode.DAMAGED_COPY, history.getEpoch(), "damaged");
         }
         int endIndex = (int) Math.min(content.length, read.offset() + read.maxLength());
-        return new Content(
-                history.getEpoch(), content.length, Arrays.copyOfRange(content, (int) read.offset(), endIndex));
+        Payload range = new Payload(Arrays.copyOfRange(content, (int) read.offset(), endIndex));
+        long flippedIndex = flippedOffset - read.offset();
+        boolean isRecordFlipped =
+                flippedOffset >= 0 && flippedOffset / Limits.CHUNK_BYTES == read.offset() / Limits.CHUNK_BYTES;
+        if (!read.isVerifiedByReader()) {
+            return isRecordFlipped && read.maxLength() > 0
+                    ? new Failure(ErrorCode.DAMAGED_COPY, history.getEpoch(), "damaged")
+                    : new Content(history.getEpoch(), content.length, range);
+        }
+        boolean isWholeRecord = read.offset() % Limits.CHUNK_BYTES == 0
+                && (range.getLength() == Limits.CHUNK_BYTES || endIndex == content.length);
+        Integer storedChecksum = isWholeRecord ? range.computeChecksum() : null;
+        if (flippedIndex >= 0 && flippedIndex < range.getLength()) {
+            range.toArray()[(int) flippedIndex]++;
+        }
+        return new Content(history.getEpoch(), content.length, storedChecksum, range);
     }
 
     private Response writeBlob(long epoch, Digest digest, byte[] content) {
@@ -223,7 +240,7 @@ final class ScriptedReplica implements RequestHandler {
             stagedOffset += chunks.get(stagedOffset).length;
         }
         return new Response.UploadWindow(
-                stagedOffset, Math.min(size, stagedOffset + (long) grantedChunkCount * Limits.CHUNK_BYTES));
+                stagedOffset, Math.min(size, stagedOffset + (long) Limits.UPLOAD_WINDOW_CHUNKS * Limits.CHUNK_BYTES));
     }
 
     private byte[] joinUpload(long uploadId) {

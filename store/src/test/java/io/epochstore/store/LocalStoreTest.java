@@ -8,6 +8,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.CopyState;
 import java.io.File;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -109,6 +110,49 @@ final class LocalStoreTest {
             assertThat(state).isEqualTo(CopyState.DURABLE);
             assertThat(fixture.store.getRemovalCount()).isOne();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1048576, false", "1048576, true", "3145728, false", "3145728, true"})
+    void unverifiedReadHasTheChecksumThatExposesAChangedFile(int size, boolean usesFileRanges) throws Exception {
+        TestBlob blob = TestBlob.createRandom(new SplittableRandom(1), size);
+        int offset = size - Limits.CHUNK_BYTES;
+        byte[] expectedChunk = Arrays.copyOfRange(blob.content(), offset, size);
+        try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
+            if (usesFileRanges) {
+                fixture.store.enableFileRanges();
+            }
+            assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
+            // The first read loads the page cache, from which the others can be served.
+            for (int skippedBytes : new int[] {0, 0, 1, Limits.CHUNK_BYTES - 10}) {
+                assertThat(readUnverified(fixture, blob, offset + skippedBytes)
+                                .payload()
+                                .toArray())
+                        .isEqualTo(Arrays.copyOfRange(expectedChunk, skippedBytes, Limits.CHUNK_BYTES));
+            }
+            try (RandomAccessFile file = new RandomAccessFile(findLargestFile(), "rw")) {
+                file.seek(RecordFormat.countDiskBytes(size) - 1);
+                file.write(~blob.content()[size - 1]);
+            }
+
+            ReadResult.Found changed = readUnverified(fixture, blob, offset);
+
+            assertThat(changed.storedChecksum())
+                    .isEqualTo(new Payload(expectedChunk).computeChecksum())
+                    .isNotEqualTo(changed.payload().computeChecksum());
+        }
+    }
+
+    private static ReadResult.Found readUnverified(RealStoreFixture fixture, TestBlob blob, int offset)
+            throws IOException {
+        ReadResult result = fixture.awaitResult(callback -> fixture.store.readUnverified(
+                blob.digest(), offset, Limits.CHUNK_BYTES, StoreFixture.retainResult(callback)));
+        ReadResult.Found found = (ReadResult.Found) result;
+        Payload content = found.payload().loadContent();
+        found.payload().release();
+        Payload copy = new Payload(content.toArray());
+        content.release();
+        return new ReadResult.Found(found.size(), found.storedChecksum(), copy);
     }
 
     private File findLargestFile() {

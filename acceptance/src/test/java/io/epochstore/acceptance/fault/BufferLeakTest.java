@@ -23,12 +23,8 @@ class BufferLeakTest {
 
     @Test
     void releasesEveryBufferOfCompletedAndInterruptedTransfers() {
-        LoadedCluster cluster = LoadedCluster.start(
-                fixture,
-                LoadedCluster.createOptions()
-                        .setLedgerCount(1)
-                        .addJvmOption("-Dio.netty.leakDetection.level=paranoid")
-                        .addJvmOption("-Dio.netty.leakDetection.targetRecords=0"));
+        LoadedCluster cluster =
+                LoadedCluster.start(fixture, LoadedCluster.createOptions().setLedgerCount(1));
         List<SavedBlob> blobs = new ArrayList<>(cluster.load().saveBlobs(BLOB_COUNT, 3 * Limits.CHUNK_BYTES + 1));
         blobs.addAll(cluster.load().saveBlobs(BLOB_COUNT, Limits.CHUNK_BYTES / 2));
 

@@ -126,11 +126,11 @@ class DiskFormatTest {
             long chunkOffset = offset;
             ReadResult result =
                     awaitResult(callback -> store.readBlob(digest, chunkOffset, Limits.CHUNK_BYTES, chunk -> {
-                if (chunk instanceof ReadResult.Found found) {
-                    found.payload().forEachPart(hasher::update);
-                }
-                callback.accept(chunk);
-            }));
+                        if (chunk instanceof ReadResult.Found found) {
+                            found.payload().forEachPart(hasher::update);
+                        }
+                        callback.accept(chunk);
+                    }));
             assertThat(result).as("the read of digest=%s", digest).isInstanceOf(ReadResult.Found.class);
             size = ((ReadResult.Found) result).size();
         }

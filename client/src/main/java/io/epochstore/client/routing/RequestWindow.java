@@ -4,6 +4,7 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +25,34 @@ public final class RequestWindow {
     /** How long a failed request keeps its slots. This paces the attempts at a node that refuses them at once. */
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** An operation is late in this last fraction of its timeout. */
+    private static final int LATE_TIMEOUT_DIVISOR = 5;
+
+    /** A queue that has served others for this long while its oldest entry was late is in a lasting overload. */
+    private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** In a lasting overload, an operation waits for at most this fraction of its timeout. */
+    private static final int OVERLOAD_WAIT_DIVISOR = 10;
+
     /** An operation's entry in the queues of one or more windows. The first that has a free slot calls it. */
     public static final class Waiter {
         private final long lateNanos;
-        private @Nullable Runnable callback;
+        private final long shedNanos;
+        private @Nullable Consumer<Boolean> callback;
 
-        /** Creates a waiter that, from {@code lateNanos} on, is too near its deadline to be preferred to newer ones. */
-        public Waiter(long lateNanos, Runnable callback) {
-            this.lateNanos = lateNanos;
+        /** Creates a waiter whose {@code callback} gets true if a slot is free, and false if it is shed. */
+        public Waiter(long nowNanos, long deadlineNanos, long timeoutNanos, Consumer<Boolean> callback) {
+            lateNanos = deadlineNanos - timeoutNanos / LATE_TIMEOUT_DIVISOR;
+            shedNanos = nowNanos + timeoutNanos / OVERLOAD_WAIT_DIVISOR;
             this.callback = callback;
+        }
+
+        private void complete(boolean hasSlot) {
+            Consumer<Boolean> pendingCallback = callback;
+            if (pendingCallback != null) {
+                cancel();
+                pendingCallback.accept(hasSlot);
+            }
         }
 
         public void cancel() {
@@ -45,6 +65,12 @@ public final class RequestWindow {
     private double slotLimit = MAX_SLOT_COUNT;
     private int usedSlotCount;
     private boolean isCallingWaiters;
+
+    /** Whether the queue has had a late or shed entry lately: without a gap from the first to the last of these times. */
+    private boolean isBehind;
+
+    private long firstBehindNanos;
+    private long lastBehindNanos;
 
     RequestWindow(EventLoop loop) {
         this.loop = loop;
@@ -80,6 +106,9 @@ public final class RequestWindow {
     /** Releases the slots of an answered request. */
     void recordResponse(int byteCount, long latencyNanos) {
         changeLimit(latencyNanos <= TARGET_LATENCY_NANOS ? countSlots(byteCount) : -countSlots(byteCount));
+        if (!waiters.isEmpty()) {
+            shedBacklog(loop.readNanos());
+        }
         releaseSlots(byteCount);
     }
 
@@ -105,12 +134,27 @@ public final class RequestWindow {
         while (!waiters.isEmpty() && !isFull()) {
             Waiter oldest = waiters.getFirst();
             boolean isLate = oldest.callback != null && loop.readNanos() - oldest.lateNanos >= 0;
-            Waiter waiter = isLate ? waiters.removeLast() : waiters.removeFirst();
-            Runnable callback = waiter.callback;
-            if (callback != null) {
-                waiter.cancel();
-                callback.run();
-            }
+            (isLate ? waiters.removeLast() : waiters.removeFirst()).complete(true);
+        }
+    }
+
+    /**
+     * A backlog as long as the timeout would keep the node saturated for that long after the load has fallen. So a queue that
+     * stays behind although its node answers keeps only recent entries. A pause of the node sheds nothing.
+     */
+    private void shedBacklog(long nowNanos) {
+        isBehind &= nowNanos - lastBehindNanos < OVERLOAD_DETECTION_NANOS / 2;
+        boolean isOverloaded = isBehind && lastBehindNanos - firstBehindNanos >= OVERLOAD_DETECTION_NANOS;
+        removeCancelledWaiters();
+        Waiter oldest = waiters.peekFirst();
+        if (oldest == null || nowNanos - (isOverloaded ? oldest.shedNanos : oldest.lateNanos) < 0) {
+            return;
+        }
+        firstBehindNanos = isBehind ? firstBehindNanos : nowNanos;
+        lastBehindNanos = nowNanos;
+        isBehind = true;
+        while (isOverloaded && !waiters.isEmpty() && nowNanos - waiters.getFirst().shedNanos >= 0) {
+            waiters.removeFirst().complete(false);
         }
     }
 

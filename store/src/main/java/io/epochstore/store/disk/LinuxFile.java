@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ final class LinuxFile implements DiskFile {
     }
 
     private final Path path;
+    private final Set<LinuxFile> openFiles;
     private volatile int descriptor;
 
     /** The same file with {@code O_DIRECT}, opened by the first write that needs it. One thread writes at a time. */
@@ -110,8 +112,10 @@ final class LinuxFile implements DiskFile {
     /** The same file for {@code sendfile}, opened for the first range. */
     private volatile @Nullable SharedChannel sharedChannel;
 
-    LinuxFile(Path path, boolean isWritable) throws IOException {
+    /** The file is in {@code openFiles} until it is closed. */
+    LinuxFile(Path path, boolean isWritable, Set<LinuxFile> openFiles) throws IOException {
         this.path = path;
+        this.openFiles = openFiles;
         int flags = isWritable ? O_RDWR_CLOEXEC : O_RDONLY_CLOEXEC;
         try (Arena arena = Arena.ofConfined()) {
             descriptor =
@@ -119,6 +123,7 @@ final class LinuxFile implements DiskFile {
         }
         // Every read asks for exactly what it needs, so readahead would only load other blobs.
         LibC.POSIX_FADVISE.call(descriptor, 0, 0, FADV_RANDOM, 0);
+        openFiles.add(this);
     }
 
     @Override
@@ -359,6 +364,7 @@ final class LinuxFile implements DiskFile {
         int closing = descriptor;
         if (closing >= 0) {
             descriptor = -1;
+            openFiles.remove(this);
             ReferenceCountUtil.release(sharedChannel);
             if (directDescriptor >= 0) {
                 LibC.CLOSE.call(directDescriptor, 0, 0, 0, 0);

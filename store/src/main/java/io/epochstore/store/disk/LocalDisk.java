@@ -44,6 +44,7 @@ public final class LocalDisk implements Disk, Closeable {
     private final boolean isNative;
     private final FileStore fileStore;
     private final FileChannel lockChannel;
+    private final Set<LinuxFile> openFiles = ConcurrentHashMap.newKeySet();
 
     LocalDisk(Path path, boolean isNative) throws IOException {
         createDirectories(path.toAbsolutePath());
@@ -134,8 +135,16 @@ public final class LocalDisk implements Disk, Closeable {
         lockChannel.truncate(lockChannel.write(ByteBuffer.wrap(record), 0));
     }
 
+    /** Also closes the raw descriptors of an abandoned store, which no collection would. No thread may still use them. */
     @Override
     public void close() throws IOException {
+        for (LinuxFile file : openFiles) {
+            try {
+                file.close();
+            } catch (IOException e) {
+                LOG.warn("cannot close a file of {}", directory, e);
+            }
+        }
         if (lockChannel.isOpen()) {
             lockChannel.close();
             LOCKED_DIRECTORIES.remove(directory);
@@ -149,7 +158,7 @@ public final class LocalDisk implements Disk, Closeable {
 
     private DiskFile openExistingFile(String name, boolean isWritable) throws IOException {
         Path path = directory.resolve(name);
-        return isNative ? new LinuxFile(path, isWritable) : new PortableFile(path, isWritable);
+        return isNative ? new LinuxFile(path, isWritable, openFiles) : new PortableFile(path, isWritable);
     }
 
     /**

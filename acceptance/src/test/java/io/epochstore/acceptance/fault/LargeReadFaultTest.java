@@ -1,0 +1,113 @@
+package io.epochstore.acceptance.fault;
+
+import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.epochstore.acceptance.fixture.CommandResult;
+import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.acceptance.fixture.CopyAudit;
+import io.epochstore.acceptance.fixture.DataDirectory;
+import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.acceptance.fixture.LoopDisk;
+import io.epochstore.acceptance.fixture.SavedBlob;
+import io.epochstore.client.routing.Route;
+import io.epochstore.common.Polling;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.runtime.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large blobs stay readable through faults of a node's disk and of the client's memory. */
+class LargeReadFaultTest extends SharedClusterTestBase {
+    /** Reads a blob into memory several times at once, and prints the state of each future. */
+    private static final String READER_SOURCE = """
+            import io.epochstore.client.*;
+            import io.epochstore.core.Digest;
+
+            void main(String[] arguments) {
+                try (var client = EpochstoreClient.builder().seeds(arguments[0]).timeout(Duration.ofMinutes(1)).build()) {
+                    var futures = Stream.generate(() -> client.getAsync(Digest.parse(arguments[1]))).limit(6).toList();
+                    futures.forEach(future -> IO.println(future.handle((_, error) -> error == null ? "read" : error).join()));
+                }
+            }
+            """;
+
+    @BeforeAll
+    void startCluster() {
+        cluster = LoadedCluster.start(
+                fixture,
+                LoadedCluster.createOptions()
+                        .setNodeCount(3)
+                        .setRackCount(3)
+                        .setLedgerCount(1)
+                        .setNodeCapacityBytes(LoopDisk.NODE_CAPACITY_BYTES)
+                        .putSetting("scrub_rate", "0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Limits.CHUNK_BYTES, 3 * Limits.CHUNK_BYTES})
+    void readerOfADamagedCopyGetsTheBlobAndHasTheCopyRepaired(int size) throws IOException {
+        SavedBlob blob = saveBlob(size);
+        String primaryName = CopyAudit.listReplicaNames(cluster.observer().getLatestMap(), blob.digest())
+                .get(Route.getPrimaryIndex(blob.digest()));
+        var directory = new DataDirectory(fixture, primaryName);
+        directory.flipBit(blob);
+
+        assertThat(Digest.compute(fixture.getClient().get(blob.digest()))).isEqualTo(blob.digest());
+
+        Polling.waitUntil("the repair on " + primaryName, TIMEOUT, () -> directory.hasIntactBytes(blob));
+    }
+
+    @Test
+    void servesUnopenedFilesOfAFileSystemThatBecameReadOnly() throws IOException {
+        assumeTrue(LoopDisk.isSupported(fixture), LoopDisk.REQUIREMENTS);
+        List<SavedBlob> blobs = List.of(saveBlob(2000), saveBlob(Limits.CHUNK_BYTES), saveBlob(2 * Limits.CHUNK_BYTES));
+        cluster.load().stop();
+        LoopDisk disk = LoopDisk.moveNodeToDisk(fixture, "node-1");
+
+        disk.remountReadOnly();
+
+        cluster.load().start();
+        cluster.waitForHealthCheck("DISK_FAULT");
+        blobs.forEach(blob -> CopyAudit.assertIntactCopy(cluster.observer(), "node-1", blob));
+        cluster.processes().killProcess("node-1");
+        disk.losePower();
+        cluster.startProcess("node-1");
+    }
+
+    @Test
+    void completesEveryReadWhenTheirResultsExceedTheHeap() throws IOException {
+        SavedBlob blob = saveBlob(20 * Limits.CHUNK_BYTES);
+        Path program = Files.writeString(fixture.getScratchDirectory().resolve("Reader.java"), READER_SOURCE);
+        Endpoint seed = cluster.processes().getManifest().listNodeEndpoints().getFirst();
+
+        CommandResult result = Commands.runProcess(Commands.createProgram(
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                "-Xmx96m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program,
+                seed.host() + ":" + seed.port(),
+                blob.digest()));
+
+        result.assertSuccess();
+        assertThat(result.stdout().lines())
+                .hasSize(6)
+                .contains("read")
+                .anyMatch(line -> line.contains("OperationFailedException"));
+    }
+
+    private SavedBlob saveBlob(int size) {
+        List<SavedBlob> blobs = cluster.load().saveBlobs(1, size);
+        CopyAudit.waitForThreeCopies(cluster.observer(), blobs);
+        return blobs.getFirst();
+    }
+}
