@@ -12,7 +12,7 @@ Verification uses the throttle of repair-pacing.md, in instances of its own, so 
 | Release | Floor while clients are slow | Retire of two drained nodes in `churn.json` |
 |---|---|---|
 | Urgent, first version | 3 MiB/s, rising to 96, as for fetches | 29.7 s: one run at 5% of the rate, on a machine busy with other work |
-| Urgent, chosen | 48 MiB/s, rising to 96 | Not measured. Computed for 500 MB a member: 8 s, against 19 s for the first version |
+| Urgent, chosen | 48 MiB/s, rising to 96 | 18.0; 16.9; 18.0 s at 30% of the rate, on an idle machine (cost-of-safety.md), so not comparable with the row above. Computed for 500 MB a member: 8 s, against 19 s for the first version |
 | Any other | 3 MiB/s | |
 
 A release is urgent if its holder is retiring, retired or full. Nobody waits for the others. The first version assumed that
