@@ -7,41 +7,26 @@ import java.util.Arrays;
 final class BodyAggregator implements BodyConsumer {
     private final HttpExchange exchange;
     private final int maxBodyBytes;
-    private final MemoryBudget budget;
     private final HttpHandler handler;
     private byte[] buffer = new byte[0];
     private int length;
 
-    private BodyAggregator(HttpExchange exchange, int maxBodyBytes, MemoryBudget budget, HttpHandler handler) {
+    /** Throws {@link HttpException} if the declared size exceeds {@code maxBodyBytes}. */
+    BodyAggregator(HttpExchange exchange, int maxBodyBytes, HttpHandler handler) {
         this.exchange = exchange;
         this.maxBodyBytes = maxBodyBytes;
-        this.budget = budget;
         this.handler = handler;
-    }
-
-    static void aggregateBody(HttpExchange exchange, int maxBodyBytes, MemoryBudget budget, HttpHandler handler) {
-        if (exchange.getContentLength() == 0) {
-            handler.handleExchange(exchange);
-            return;
-        }
-        checkSize(exchange.getContentLength(), maxBodyBytes);
-        exchange.readBody(new BodyAggregator(exchange, maxBodyBytes, budget, handler));
-    }
-
-    private static void checkSize(long size, int maxBodyBytes) {
-        if (size > maxBodyBytes) {
-            throw HttpException.createTooLarge("request body exceeds the limit of %d bytes".formatted(maxBodyBytes));
-        }
+        checkSize(exchange.getContentLength());
     }
 
     @Override
     public void acceptContent(ByteBuf content) {
         int newLength = length + content.readableBytes();
-        checkSize(newLength, maxBodyBytes);
+        checkSize(newLength);
         if (newLength > buffer.length) {
-            int capacity = Math.clamp(2L * buffer.length, newLength, maxBodyBytes);
-            int addedBytes = capacity - Math.max(buffer.length, HttpLimits.UNRESERVED_BODY_BYTES);
-            if (addedBytes > 0 && !budget.tryReserve(exchange, addedBytes)) {
+            int maxCapacity = exchange.getContentLength() < 0 ? maxBodyBytes : (int) exchange.getContentLength();
+            int capacity = Math.clamp(2L * buffer.length, newLength, maxCapacity);
+            if (!exchange.getAccount().tryReserve(capacity - buffer.length)) {
                 throw HttpException.createOverloaded("the memory for request bodies is in use; retry");
             }
             buffer = Arrays.copyOf(buffer, capacity);
@@ -52,8 +37,16 @@ final class BodyAggregator implements BodyConsumer {
 
     @Override
     public void endBody() {
-        exchange.setBody(Arrays.copyOf(buffer, length));
-        buffer = new byte[0];
+        if (length < buffer.length) {
+            buffer = Arrays.copyOf(buffer, length);
+        }
+        exchange.setBody(buffer);
         handler.handleExchange(exchange);
+    }
+
+    private void checkSize(long size) {
+        if (size > maxBodyBytes) {
+            throw HttpException.createTooLarge("request body exceeds the limit of %d bytes".formatted(maxBodyBytes));
+        }
     }
 }

@@ -1,34 +1,26 @@
 package io.epochstore.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.admission.Priority;
+import io.epochstore.net.ChannelHandoff;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.PrematureChannelClosureException;
-import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -37,111 +29,158 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the exchanges of one connection, one at a time and in order. Decoded messages that cannot be processed yet wait in a
- * backlog, and the socket is not read while there is one, which bounds it to one read.
+ * backlog, which stops the reading of the socket. Confined to one loop at a time: the one that its {@link LoopAssignment}
+ * selects.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which completes the exchange.
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     /** An unread request body up to this size is discarded, so that the connection stays usable. */
     private static final int MAX_DISCARD_BYTES = 1 << 20;
 
-    /** Closing with unread input resets the connection, which can destroy the response before the client reads it. */
-    private static final long LINGER_MILLIS = 2000;
+    private static final byte[] CONTINUE_HEAD = new ResponseHead().encodeHead(HttpResponseStatus.CONTINUE);
 
-    private static final int MAX_PIECE_BYTES = 256 << 10;
-
-    private final Router router;
-    private final MemoryBudget bodyBudget;
+    private final Channel channel;
+    private final LoopAssignment assignment;
     private final AtomicInteger abandonedCount;
     private final long timeoutNanos;
-    private final Deque<HttpObject> backlog = new ArrayDeque<>();
-    private @Nullable ChannelHandlerContext context;
-    private @Nullable Future<?> timer;
+    private final boolean isSurplus;
+    private final InputBacklog backlog = new InputBacklog();
+    private final ResponseWriter writer;
+    private ServerLoop loop;
+
+    /** Holds the backlog and the unsent responses. Null while the connection is on no loop: it moves, or has closed. */
+    private @Nullable MemoryAccount account;
 
     private @Nullable HttpExchange exchange;
+    private @Nullable PendingRequest queueEntry;
+
+    /** A completed exchange whose request is handled again once the connection has moved. */
+    private @Nullable HttpExchange movingExchange;
+
     private @Nullable BodyConsumer bodyConsumer;
     private boolean isBodyPending;
     private boolean isBodyPaused;
     private boolean isContinuePending;
-    private boolean isWritingContent;
     private boolean isInputEnded;
     private boolean isLastExchange;
-    private boolean isClosing;
     private boolean isProcessing;
 
-    private long deadlineNanos;
+    /** No further exchange begins, and all input is discarded. */
+    private boolean isClosing;
+
+    /** Closing with unread input resets the connection, which can destroy the response before the client reads it. */
+    private boolean mustDrainInput;
+
+    private long lastProgressNanos;
     private long bytesSinceProgress;
 
-    HttpConnection(Router router, MemoryBudget bodyBudget, AtomicInteger abandonedCount, Duration timeout) {
+    /**
+     * Creates the handler of {@code channel}.
+     *
+     * @param isSurplus whether the connection exceeds {@link HttpLimits#maxConnectionCount}
+     */
+    HttpConnection(
+            Channel channel,
+            LoopAssignment assignment,
+            AtomicInteger abandonedCount,
+            Duration timeout,
+            boolean isSurplus) {
+        this.channel = channel;
+        this.assignment = assignment;
         this.abandonedCount = abandonedCount;
-        this.router = router;
-        this.bodyBudget = bodyBudget;
         this.timeoutNanos = timeout.toNanos();
+        this.isSurplus = isSurplus;
+        isLastExchange = isSurplus;
+        loop = assignment.getTargetLoop();
+        writer = new ResponseWriter(channel, this::recordProgress);
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext addedContext) {
-        context = addedContext;
-        resetDeadline();
-        timer = getLoop()
-                .scheduleWithFixedDelay(this::checkDeadline, timeoutNanos, timeoutNanos / 8, TimeUnit.NANOSECONDS);
+    public void handlerAdded(ChannelHandlerContext unused) {
+        joinLoop();
     }
 
     @Override
     public void channelRead(ChannelHandlerContext unused, Object message) {
         backlog.addLast((HttpObject) message);
-        processBacklog();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext unused) {
-        resetDeadline();
-        processBacklog();
+        advance();
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext unused, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             isInputEnded = true;
-            processBacklog();
+            advance();
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
-        Objects.requireNonNull(timer).cancel(false);
-        isClosing = true;
-        completeExchange();
-        processBacklog();
+        abort();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
         if (cause instanceof IOException || cause instanceof DecoderException) {
-            LOG.debug("connection failed: channel={}", getContext().channel(), cause);
+            LOG.debug("connection failed: channel={}", channel, cause);
         } else {
-            LOG.error("connection failed: channel={}", getContext().channel(), cause);
+            LOG.error("connection failed: channel={}", channel, cause);
         }
         abort();
     }
 
-    EventExecutor getLoop() {
-        return getContext().executor();
+    boolean isInputEnded() {
+        return isInputEnded;
     }
 
     /** Closes the connection once the exchange in progress, if any, has completed. */
     void closeGracefully() {
         isLastExchange = true;
-        if (exchange == null && !isClosing) {
-            closeAfter(getContext().writeAndFlush(Unpooled.EMPTY_BUFFER));
+        if (exchange == null && movingExchange == null) {
+            isClosing = true;
+            mustDrainInput = false;
+            advance();
         }
     }
 
     void abort() {
         isClosing = true;
-        getContext().close();
+        movingExchange = null;
+        backlog.discardMessages();
+        leaveLoop();
+        channel.close();
         completeExchange();
+    }
+
+    /** A timeout applies only while the server waits for the client. */
+    void checkTimeout(long nowNanos, boolean isMemoryScarce) {
+        boolean isShortened = isSurplus || (isMemoryScarce && (exchange != null || writer.isBlocked()));
+        long limitNanos = isShortened ? Math.min(timeoutNanos, HttpLimits.SHORT_TIMEOUT.toNanos()) : timeoutNanos;
+        if (nowNanos - lastProgressNanos < limitNanos) {
+            return;
+        }
+        if (exchange == null || writer.isBlocked()) {
+            abort();
+        } else if (isReadingBody()) {
+            refuseAndClose(new HttpException(
+                    HttpResponseStatus.REQUEST_TIMEOUT,
+                    "TIMEOUT",
+                    "less than %d bytes of the request body arrived in %d ms"
+                            .formatted(HttpLimits.MIN_PROGRESS_BYTES, TimeUnit.NANOSECONDS.toMillis(limitNanos))));
+        }
+    }
+
+    /** See {@link HttpExchange#moveToBulkLoop}. */
+    boolean moveToBulkLoop() {
+        if (!assignment.assignBulkLoop()) {
+            return false;
+        }
+        movingExchange = exchange;
+        completeExchange();
+        recordProgress();
+        return true;
     }
 
     void readBody(BodyConsumer consumer) {
@@ -149,20 +188,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             consumer.endBody();
             return;
         }
+        bodyConsumer = consumer;
         if (isContinuePending) {
             isContinuePending = false;
-            getContext().writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            writer.writeMessage(CONTINUE_HEAD, new byte[0]);
         }
-        bodyConsumer = consumer;
-        resetDeadline();
-        processBacklog();
+        recordProgress();
     }
 
     void setBodyPaused(boolean isPaused) {
         if (isBodyPaused != isPaused) {
             isBodyPaused = isPaused;
-            resetDeadline();
-            processBacklog();
+            recordProgress();
         }
     }
 
@@ -177,61 +214,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (!respondingExchange.getRequest().protocolVersion().isKeepAliveDefault()) {
             respondingExchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
         }
-        router.notifyResponse(respondingExchange, status);
+        respondingExchange.setHeader(HttpHeaderNames.DATE, loop.formatDate());
+        loop.getRouter().notifyResponse(respondingExchange, status);
+        releaseQueueSlot();
     }
 
-    void writeResponse(FullHttpResponse response) {
-        writeLastMessage(response);
+    void writeHead(byte[] head) {
+        writer.writeHead(head);
     }
 
-    void writeHead(HttpResponse head) {
-        getContext().write(head, getContext().voidPromise());
+    void writeContent(ByteBuf content, Runnable onWritten) {
+        restartTimeout();
+        writer.writeContent(content, onWritten);
     }
 
-    void writeContent(byte[] content, Runnable onWritten) {
-        isWritingContent = true;
-        resetDeadline();
-        writeContentFrom(content, 0, onWritten);
-    }
-
-    /** Netty copies each piece to a direct buffer. A small one comes from its pool, and is still in the CPU's cache. */
-    private void writeContentFrom(byte[] content, int offset, Runnable onWritten) {
-        int length = Math.min(content.length - offset, MAX_PIECE_BYTES);
-        getContext()
-                .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(content, offset, length)))
-                .addListener(future -> {
-                    if (!future.isSuccess()) {
-                        abort();
-                    } else if (offset + length < content.length) {
-                        writeContentFrom(content, offset + length, onWritten);
-                    } else {
-                        isWritingContent = false;
-                        resetDeadline();
-                        onWritten.run();
-                    }
-                });
+    void writeResponse(byte[] head, byte[] content) {
+        writer.writeMessage(head, content);
+        endResponse();
     }
 
     void endResponse() {
-        writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
-    }
-
-    private void writeLastMessage(HttpObject message) {
         if (isLastExchange) {
-            closeAfter(getContext().writeAndFlush(message));
-        } else {
-            getContext().writeAndFlush(message, getContext().voidPromise());
+            isClosing = true;
+            mustDrainInput = isBodyPending || !backlog.isEmpty();
         }
+        assignment.recordExchangeEnd();
         completeExchange();
-        resetDeadline();
-        processBacklog();
-    }
-
-    private void closeAfter(ChannelFuture lastWrite) {
-        isClosing = true;
-        boolean hasUnreadInput = !isInputEnded && (isBodyPending || !backlog.isEmpty());
-        long delayMillis = hasUnreadInput ? LINGER_MILLIS : 0;
-        lastWrite.addListener(_ -> getLoop().schedule(this::abort, delayMillis, TimeUnit.MILLISECONDS));
+        recordProgress();
     }
 
     private void completeExchange() {
@@ -240,16 +249,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         bodyConsumer = null;
         isBodyPaused = false;
         if (completedExchange != null) {
+            releaseQueueSlot();
             completedExchange.complete();
             if (!completedExchange.isReleased()) {
                 abandonedCount.incrementAndGet();
-                completedExchange.addReleaseListener(abandonedCount::decrementAndGet);
+                completedExchange.setReleaseListener(abandonedCount::decrementAndGet);
             }
         }
     }
 
-    /** Handlers call back into this class, so only the outermost call runs the loop. */
-    private void processBacklog() {
+    private void releaseQueueSlot() {
+        if (queueEntry != null) {
+            loop.getQueue().releaseSlot(queueEntry);
+            queueEntry = null;
+        }
+    }
+
+    private void recordProgress() {
+        restartTimeout();
+        advance();
+    }
+
+    private void restartTimeout() {
+        lastProgressNanos = System.nanoTime();
+        bytesSinceProgress = 0;
+    }
+
+    /** Takes every step that the present state permits. Handlers call back, so only the outermost call does. */
+    private void advance() {
         if (isProcessing) {
             return;
         }
@@ -258,13 +285,72 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             while (!backlog.isEmpty() && canProcess(backlog.getFirst())) {
                 processMessage(backlog.removeFirst());
             }
-            if (backlog.isEmpty() && isInputEnded) {
+            if (backlog.isEmpty() && isInputEnded && movingExchange == null) {
                 handleEndOfInput();
             }
         } finally {
             isProcessing = false;
         }
-        getContext().channel().config().setAutoRead(backlog.isEmpty());
+        if (account == null) {
+            return;
+        }
+        updateAccount(account, backlog.getByteCount() + writer.getUnsentBytes());
+        channel.config().setAutoRead(backlog.permitsReading() && !(isBodyPaused && isBodyPending));
+        if (writer.isBlocked()) {
+            return;
+        }
+        if (isClosing && mustDrainInput && !isInputEnded) {
+            writer.shutDownOutput();
+        } else if (isClosing) {
+            abort();
+        } else if (!isOnTargetLoop()) {
+            startMove();
+        }
+    }
+
+    private static void updateAccount(MemoryAccount memory, long heldBytes) {
+        long addedBytes = heldBytes - memory.getUsedBytes();
+        if (addedBytes > 0) {
+            memory.charge(addedBytes);
+        } else if (addedBytes < 0) {
+            memory.release(-addedBytes);
+        }
+    }
+
+    private boolean isOnTargetLoop() {
+        return loop.equals(assignment.getTargetLoop());
+    }
+
+    private void startMove() {
+        leaveLoop();
+        // A channel that closes between two loops may never become inactive.
+        ChannelFutureListener closeListener = _ -> abort();
+        channel.closeFuture().addListener(closeListener);
+        ChannelHandoff.moveChannel(channel, assignment.getTargetLoop().getEventLoop(), () -> {
+            channel.closeFuture().removeListener(closeListener);
+            loop = assignment.getTargetLoop();
+            joinLoop();
+            HttpExchange movedExchange = movingExchange;
+            movingExchange = null;
+            if (movedExchange != null) {
+                submitExchange(movedExchange.copyToLoop(loop));
+            }
+            advance();
+        });
+    }
+
+    private void joinLoop() {
+        account = loop.getBudget().openAccount(Priority.INTERACTIVE);
+        restartTimeout();
+        loop.addConnection(this);
+    }
+
+    private void leaveLoop() {
+        if (account != null) {
+            account.close();
+            account = null;
+            loop.removeConnection(this);
+        }
     }
 
     private boolean canProcess(HttpObject message) {
@@ -272,9 +358,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return true;
         }
         if (message instanceof HttpRequest) {
-            return exchange == null && getContext().channel().isWritable();
+            return exchange == null && !writer.isBlocked() && isOnTargetLoop();
         }
-        return exchange == null || !isBodyPending || isReadingBody();
+        return !isBodyPending || isReadingBody() || (exchange == null && movingExchange == null);
     }
 
     private boolean isReadingBody() {
@@ -297,12 +383,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void beginExchange(HttpRequest request) {
-        HttpExchange newExchange = new HttpExchange(this, request);
-        exchange = newExchange;
-        HttpException refusal = request.decoderResult().isFailure()
-                ? describeDecoderFailure(request.decoderResult().cause())
-                : BodyHeaders.findRefusal(request);
+        var newExchange = new HttpExchange(this, loop, request);
+        HttpException refusal = RequestValidator.findRefusal(request);
         if (refusal != null) {
+            exchange = newExchange;
             isBodyPending = true;
             refuseAndClose(refusal);
             return;
@@ -310,17 +394,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         isBodyPending = newExchange.getContentLength() != 0;
         isContinuePending = isBodyPending && newExchange.expectsContinue();
         isLastExchange |= !HttpUtil.isKeepAlive(request);
-        newExchange.runGuarded(() -> router.dispatch(newExchange, bodyBudget));
+        submitExchange(newExchange);
+    }
+
+    private void submitExchange(HttpExchange newExchange) {
+        exchange = newExchange;
+        Route route = loop.getRouter().findRoute(newExchange);
+        if (route == null) {
+            loop.getRouter().refuseUnroutedRequest(newExchange);
+        } else if (isSurplus && !route.isControl()) {
+            newExchange.sendFailure(HttpException.createOverloaded("the server has too many connections; retry"));
+        } else if (route.isControl() || (isBodyPending && loop.getQueue().isBypassedByUploads())) {
+            route.serveExchange(newExchange);
+        } else {
+            newExchange.runGuarded(() -> {
+                queueEntry = new PendingRequest(this, newExchange, route, loop.getBudget());
+                loop.getQueue().submitRequest(queueEntry);
+            });
+        }
     }
 
     private void deliverContent(HttpContent content) {
         if (content.decoderResult().isFailure()) {
-            refuseAndClose(describeDecoderFailure(content.decoderResult().cause()));
+            refuseAndClose(RequestValidator.describeDecoderFailure(
+                    content.decoderResult().cause()));
             return;
         }
         bytesSinceProgress += content.content().readableBytes();
         if (bytesSinceProgress >= HttpLimits.MIN_PROGRESS_BYTES) {
-            resetDeadline();
+            restartTimeout();
         }
         boolean isLast = content instanceof LastHttpContent;
         isBodyPending = !isLast;
@@ -352,41 +454,5 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else {
             exchange.sendFailure(refusal);
         }
-    }
-
-    private void resetDeadline() {
-        deadlineNanos = System.nanoTime() + timeoutNanos;
-        bytesSinceProgress = 0;
-    }
-
-    /** The deadline applies only while the server waits for the client. */
-    private void checkDeadline() {
-        if (System.nanoTime() - deadlineNanos < 0) {
-            return;
-        }
-        if (exchange == null || isWritingContent || !getContext().channel().isWritable()) {
-            abort();
-        } else if (isReadingBody()) {
-            refuseAndClose(new HttpException(
-                    HttpResponseStatus.REQUEST_TIMEOUT,
-                    "TIMEOUT",
-                    "less than %d bytes of the request body arrived in %d ms"
-                            .formatted(HttpLimits.MIN_PROGRESS_BYTES, TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
-        }
-    }
-
-    private static HttpException describeDecoderFailure(Throwable cause) {
-        if (cause instanceof TooLongFrameException) {
-            return new HttpException(
-                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-                    "TOO_LARGE",
-                    String.valueOf(cause.getMessage()));
-        }
-        String kind = cause instanceof PrematureChannelClosureException ? "truncated" : "malformed";
-        return HttpException.createInvalidRequest("%s HTTP request: %s".formatted(kind, cause.getMessage()));
-    }
-
-    private ChannelHandlerContext getContext() {
-        return Objects.requireNonNull(context);
     }
 }

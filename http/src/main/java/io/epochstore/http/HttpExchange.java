@@ -1,25 +1,19 @@
 package io.epochstore.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.admission.Priority;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.concurrent.EventExecutor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -36,16 +30,19 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class HttpExchange {
     private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
     private static final byte[] NO_BYTES = new byte[0];
+    private static final String RETRY_AFTER_SECONDS = "1";
 
     private final HttpConnection connection;
+    private final ServerLoop loop;
     private final HttpRequest request;
+    private final RequestTarget target;
     private final long contentLength;
-    private final long startNanos = System.nanoTime();
-    private final HttpHeaders responseHeaders =
-            DefaultHttpHeadersFactory.headersFactory().newHeaders();
-    private final List<Runnable> completionListeners = new ArrayList<>();
-    private final List<Runnable> releaseListeners = new ArrayList<>(0);
-    private Map<String, String> pathParameters = Map.of();
+    private final long startNanos;
+    private final ResponseHead responseHead = new ResponseHead();
+    private final List<Runnable> completionListeners = new ArrayList<>(1);
+    private Runnable releaseListener = () -> {};
+    private @Nullable Route route;
+    private @Nullable MemoryAccount account;
     private byte[] body = NO_BYTES;
     private boolean isResponseStarted;
     private boolean isComplete;
@@ -53,9 +50,16 @@ public final class HttpExchange {
     /** The completion, and each call of {@link #retainResources} that has not been released. */
     private int holderCount = 1;
 
-    HttpExchange(HttpConnection connection, HttpRequest request) {
+    HttpExchange(HttpConnection connection, ServerLoop loop, HttpRequest request) {
+        this(connection, loop, request, loop.getEventLoop().ticker().nanoTime());
+    }
+
+    private HttpExchange(HttpConnection connection, ServerLoop loop, HttpRequest request, long startNanos) {
         this.connection = connection;
+        this.loop = loop;
         this.request = request;
+        this.startNanos = startNanos;
+        target = RequestTarget.parseTarget(request.uri());
         if (request.decoderResult().isFailure()) {
             contentLength = 0;
         } else {
@@ -69,13 +73,17 @@ public final class HttpExchange {
 
     /** Returns the path as sent, without the query. */
     public String getPath() {
-        int queryIndex = request.uri().indexOf('?');
-        return queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
+        return target.path();
+    }
+
+    /** Returns the host and port that the client addressed. An absolute-form target overrides the {@code Host} header. */
+    public @Nullable String findAuthority() {
+        return target.authority() == null ? findHeader(HttpHeaderNames.HOST) : target.authority();
     }
 
     /** Returns the decoded path segment that matched <code>{name}</code> in the route's pattern. */
     public String getPathParameter(String name) {
-        String segment = Objects.requireNonNull(pathParameters.get(name), name);
+        String segment = Objects.requireNonNull(route).getParameter(getPath(), name);
         return segment.indexOf('%') < 0 ? segment : decodeUri(segment, QueryStringDecoder::path);
     }
 
@@ -120,13 +128,18 @@ public final class HttpExchange {
         return contentLength;
     }
 
+    /** Whether the request declares a body of at most 64 KiB, or none. */
+    public boolean hasSmallBody() {
+        return contentLength >= 0 && contentLength <= Limits.MAX_INLINE_BYTES;
+    }
+
     /** Whether the client waits for {@code 100 Continue}, which {@link #readBody} sends, before it sends the body. */
     public boolean expectsContinue() {
         return HttpUtil.is100ContinueExpected(request);
     }
 
     public long getElapsedNanos() {
-        return System.nanoTime() - startNanos;
+        return loop.getEventLoop().ticker().nanoTime() - startNanos;
     }
 
     /** Returns the request body of a route that is not streaming. */
@@ -137,6 +150,26 @@ public final class HttpExchange {
     /** Parses {@link #getBody} as {@link Json#parseRequest} does. */
     public <T> T parseJsonBody(Class<T> type) {
         return Json.parseRequest(body, type);
+    }
+
+    /**
+     * Declares this exchange a large transfer, which must not delay the small requests of its loop. Called before the body
+     * is read and before the response begins.
+     *
+     * @return true if the handler must stop, since this exchange has completed and a bulk worker's route gets the request;
+     *     false if this is a bulk worker already, or the server has none
+     */
+    public boolean moveToBulkLoop() {
+        return isComplete || connection.moveToBulkLoop();
+    }
+
+    /** Reads the request body of a streaming route into memory, for {@link #getBody}, and then calls {@code handler}. */
+    public void aggregateBody(int maxBodyBytes, HttpHandler handler) {
+        if (contentLength == 0) {
+            handler.handleExchange(this);
+        } else {
+            readBody(new BodyAggregator(this, maxBodyBytes, handler));
+        }
     }
 
     /** Starts the delivery of the request body of a streaming route. */
@@ -154,17 +187,22 @@ public final class HttpExchange {
     }
 
     public HttpExchange setHeader(CharSequence name, Object value) {
-        responseHeaders.set(name, value);
+        responseHead.setHeader(name.toString(), value.toString());
         return this;
     }
 
     public void sendEmpty(HttpResponseStatus status) {
-        sendResponse(status, NO_BYTES);
+        sendResponse(status, 0, NO_BYTES);
+    }
+
+    /** Sends a response that describes a body of {@code length} bytes and omits it: a 304, or the answer to HEAD. */
+    public void sendHead(HttpResponseStatus status, long length) {
+        sendResponse(status, length, NO_BYTES);
     }
 
     public void sendBytes(HttpResponseStatus status, CharSequence contentType, byte[] content) {
         setHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
-        sendResponse(status, content);
+        sendResponse(status, content.length, getMethod().equals(HttpMethod.HEAD) ? NO_BYTES : content);
     }
 
     public void sendJson(HttpResponseStatus status, Object value) {
@@ -173,6 +211,11 @@ public final class HttpExchange {
 
     /** Sends {@code {"code", "message"}}, or aborts the connection if a streamed response has begun. */
     public void sendError(HttpResponseStatus status, String code, String message) {
+        // A cache may otherwise keep a 404, and so hide a blob that is saved afterwards.
+        setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            setHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
         // Without the object mapper, whose first use would stall the loop just when the first requests fail.
         StringBuilder json = new StringBuilder("{\"code\":\"").append(code).append("\",\"message\":\"");
         JsonStringEncoder.getInstance().quoteAsString(message, json);
@@ -204,18 +247,17 @@ public final class HttpExchange {
         }
     }
 
-    /** Sends the head of a response whose body of {@code length} bytes follows by {@link #writeContent}. */
+    /** Begins a response whose body of {@code length} bytes, at least one, follows by {@link #writeContent}. */
     public void beginResponse(HttpResponseStatus status, long length) {
         if (!isComplete) {
-            prepareHead(status, length);
-            connection.writeHead(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, responseHeaders));
+            connection.writeHead(prepareHead(status, length));
         }
     }
 
-    /** Runs {@code onWritten} once the socket has taken {@code content}, and never if the connection fails first. */
-    public void writeContent(byte[] content, Runnable onWritten) {
+    /** Borrows {@code content}. Runs {@code onWritten} once the socket has taken it, and never after a disconnect. */
+    public void writeContent(Payload content, Runnable onWritten) {
         if (!isComplete) {
-            connection.writeContent(content, () -> {
+            connection.writeContent(content.toRetainedBuffer(), () -> {
                 if (!isComplete) {
                     runGuarded(onWritten);
                 }
@@ -255,25 +297,35 @@ public final class HttpExchange {
         return holderCount == 0;
     }
 
-    /** Runs {@code listener} once the exchange has completed and no work retains it; at once if that is so. */
-    void addReleaseListener(Runnable listener) {
-        if (isReleased()) {
-            listener.run();
-        } else {
-            releaseListeners.add(listener);
-        }
+    /** Sets what runs once the exchange has completed and no work retains it. */
+    void setReleaseListener(Runnable listener) {
+        releaseListener = listener;
     }
 
-    EventExecutor getLoop() {
-        return connection.getLoop();
+    /** Returns the account of the request body, which is closed when the exchange is released. */
+    MemoryAccount getAccount() {
+        if (account == null) {
+            // Not INTERACTIVE, so that the bodies of stalled writes leave memory for reads.
+            account = loop.getBudget().openAccount(Priority.BULK);
+        }
+        return account;
+    }
+
+    /** Returns when the request's head arrived, on the clock of the loop's ticker. */
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    HttpExchange copyToLoop(ServerLoop newLoop) {
+        return new HttpExchange(connection, newLoop, request, startNanos);
     }
 
     HttpRequest getRequest() {
         return request;
     }
 
-    void setPathParameters(Map<String, String> matchedParameters) {
-        pathParameters = matchedParameters;
+    void setRoute(Route matchedRoute) {
+        route = matchedRoute;
     }
 
     void setBody(byte[] aggregatedBody) {
@@ -289,32 +341,31 @@ public final class HttpExchange {
 
     private void releaseResources() {
         if (--holderCount == 0) {
-            releaseListeners.forEach(Runnable::run);
-            releaseListeners.clear();
+            if (account != null) {
+                account.close();
+            }
+            releaseListener.run();
         }
     }
 
-    private void sendResponse(HttpResponseStatus status, byte[] content) {
-        if (!connection.getLoop().inEventLoop()) {
-            connection.getLoop().execute(() -> sendResponse(status, content));
+    private void sendResponse(HttpResponseStatus status, long length, byte[] content) {
+        if (!loop.getEventLoop().inEventLoop()) {
+            loop.getEventLoop().execute(() -> sendResponse(status, length, content));
         } else if (isComplete) {
             LOG.debug("dropped the response to a completed exchange: path={} status={}", getPath(), status);
         } else if (isResponseStarted) {
             // The body stays shorter than its Content-Length, which every client reports as an error.
             connection.abort();
         } else {
-            prepareHead(status, content.length);
-            ByteBuf buffer =
-                    getMethod().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content);
-            connection.writeResponse(new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1, status, buffer, responseHeaders, EmptyHttpHeaders.INSTANCE));
+            connection.writeResponse(prepareHead(status, length), content);
         }
     }
 
-    private void prepareHead(HttpResponseStatus status, long length) {
+    private byte[] prepareHead(HttpResponseStatus status, long length) {
         isResponseStarted = true;
-        responseHeaders.set(HttpHeaderNames.CONTENT_LENGTH, Long.toString(length));
+        setHeader(HttpHeaderNames.CONTENT_LENGTH, Long.toString(length));
         connection.prepareResponse(this, status);
+        return responseHead.encodeHead(status);
     }
 
     private static <T> T decodeUri(String uri, Function<QueryStringDecoder, T> getter) {

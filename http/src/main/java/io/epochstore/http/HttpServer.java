@@ -1,18 +1,19 @@
 package io.epochstore.http;
 
+import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.net.ChannelHandoff;
 import io.epochstore.net.ServerSockets;
+import io.epochstore.net.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,49 +22,78 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 server that spreads its connections over existing event loops. It starts no thread of its own. */
+/**
+ * An HTTP/1.1 server that spreads its connections over existing event loops. Its only own thread runs TLS handshakes. See
+ * {@code journal/http-overload.md}.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
 public final class HttpServer implements AutoCloseable {
-    /** A loop, and the routes that serve the connections on it. */
-    public record Worker(EventLoop loop, Router router) {}
+    /** A loop, the routes that serve the connections on it, and the memory that they share. */
+    public record Worker(EventLoop loop, Router router, MemoryBudget budget) {
+        private static final long DEFAULT_MEMORY_BYTES = 64 << 20;
+
+        public Worker(EventLoop loop, Router router) {
+            this(loop, router, new MemoryBudget(DEFAULT_MEMORY_BYTES));
+        }
+    }
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    private final @Nullable Supplier<SslContext> sslContext;
+    /** Without this limit the kernel buffers megabytes for each slow reader, which a download must first fetch. */
+    private static final long MAX_UNSENT_SOCKET_BYTES = 256 << 10;
+
     private final HttpLimits limits;
-    private final List<Worker> workers;
-    private final List<MemoryBudget> bodyBudgets;
+    private final List<ServerLoop> requestLoops;
+    private final List<ServerLoop> bulkLoops;
     private final ChannelGroup connections;
 
     /** The exchanges whose client has left while their work continues. Each counts as a connection. */
     private final AtomicInteger abandonedCount = new AtomicInteger();
 
+    private final @Nullable TlsAcceptor tlsAcceptor;
     private final Channel listener;
-    private int nextWorkerIndex;
+    private int nextLoopIndex;
+
+    /** Creates a server without bulk workers. */
+    public HttpServer(
+            InetSocketAddress address,
+            @Nullable Supplier<SslContext> sslContext,
+            HttpLimits limits,
+            List<Worker> workers) {
+        this(address, sslContext, limits, workers, List.of());
+    }
 
     /**
      * Listens on {@code address}. Must not be called on a worker's loop.
      *
-     * @param sslContext asked for each connection; null for plain HTTP
+     * @param sslContext asked for each connection, since certificates are reloaded; null for plain HTTP
+     * @param bulkWorkers the targets of {@link HttpExchange#moveToBulkLoop}
      * @throws java.io.UncheckedIOException if the address cannot be bound
      */
     public HttpServer(
             InetSocketAddress address,
             @Nullable Supplier<SslContext> sslContext,
             HttpLimits limits,
-            List<Worker> workers) {
-        this.sslContext = sslContext;
+            List<Worker> workers,
+            List<Worker> bulkWorkers) {
         this.limits = limits;
-        this.workers = List.copyOf(workers);
-        bodyBudgets = workers.stream()
-                .map(worker -> new MemoryBudget(limits.maxAggregatedBytes()))
-                .toList();
+        requestLoops = createLoops(workers, RequestQueue.Policy.SMALL_REQUESTS);
+        bulkLoops = createLoops(bulkWorkers, RequestQueue.Policy.TRANSFERS);
         EventLoop acceptLoop = workers.getFirst().loop();
         connections = new DefaultChannelGroup(acceptLoop, true);
-        ServerBootstrap bootstrap = ServerSockets.createBootstrap(acceptLoop)
-                .handler(new Acceptor())
-                .childHandler(new ChannelInboundHandlerAdapter());
-        listener = ServerSockets.bindChannel(bootstrap, address);
+        tlsAcceptor = sslContext == null
+                ? null
+                : new TlsAcceptor(
+                        "https-handshake",
+                        sslContext,
+                        () -> requestLoops.stream().allMatch(ServerLoop::isCongested));
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(acceptLoop, this::acceptChannel);
+        try {
+            listener = ServerSockets.bindChannel(bootstrap, address);
+        } catch (RuntimeException e) {
+            stopLoops();
+            throw e;
+        }
     }
 
     public int getPort() {
@@ -78,49 +108,66 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         listener.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT.toMillis());
-        for (Channel channel : connections) {
-            HttpConnection connection = channel.pipeline().get(HttpConnection.class);
-            if (connection != null && channel.isRegistered()) {
-                channel.eventLoop().execute(connection::closeGracefully);
-            }
-        }
+        stopLoops();
         connections.newCloseFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT.toMillis());
         connections.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT.toMillis());
     }
 
-    private void acceptConnection(Channel channel) {
-        if (connections.size() + abandonedCount.get() >= limits.maxConnectionCount()) {
+    private List<ServerLoop> createLoops(List<Worker> workers, RequestQueue.Policy policy) {
+        return workers.stream()
+                .map(worker -> new ServerLoop(worker, policy, limits.timeout()))
+                .toList();
+    }
+
+    private void stopLoops() {
+        if (tlsAcceptor != null) {
+            tlsAcceptor.close();
+        }
+        requestLoops.forEach(ServerLoop::closeGracefully);
+        bulkLoops.forEach(ServerLoop::closeGracefully);
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (countExcessConnections() >= HttpLimits.MAX_SURPLUS_CONNECTION_COUNT) {
             channel.unsafe().closeForcibly();
             return;
         }
-        int workerIndex = nextWorkerIndex;
-        nextWorkerIndex = (workerIndex + 1) % workers.size();
-        Worker worker = workers.get(workerIndex);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.MAX_READ_BYTES));
-        if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.get().newHandler(channel.alloc()));
+        if (tlsAcceptor == null) {
+            startConnection(channel);
+        } else {
+            tlsAcceptor.acceptChannel(channel, this::startConnection);
         }
-        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+    }
+
+    /** Called on the accepting loop or, with TLS, on the handshake thread. */
+    private void startConnection(Channel channel) {
+        ServerLoop loop = requestLoops.get(nextLoopIndex);
+        nextLoopIndex = (nextLoopIndex + 1) % requestLoops.size();
+        var connection = new HttpConnection(
+                channel,
+                new LoopAssignment(loop, bulkLoops),
+                abandonedCount,
+                limits.timeout(),
+                countExcessConnections() >= 0);
+        var decoder = new HttpRequestDecoder(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
-                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES);
-        channel.pipeline()
-                .addLast(
-                        new HttpRequestDecoder(decoderConfig),
-                        new HttpResponseEncoder(),
-                        new HttpConnection(
-                                worker.router(), bodyBudgets.get(workerIndex), abandonedCount, limits.timeout()));
-        worker.loop().register(channel);
+                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES));
+        if (channel.isRegistered()) {
+            ChannelHandoff.moveChannel(
+                    channel, loop.getEventLoop(), () -> channel.pipeline().addLast(decoder, connection));
+        } else {
+            channel.pipeline().addLast(decoder, connection);
+            loop.getEventLoop().register(channel);
+        }
         connections.add(channel);
     }
 
-    /** Takes the accepted channels before the bootstrap's own acceptor, which cannot choose among separate loops. */
-    private final class Acceptor extends ChannelInboundHandlerAdapter {
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object channel) {
-            acceptConnection((Channel) channel);
-        }
+    private int countExcessConnections() {
+        return connections.size() + abandonedCount.get() - limits.maxConnectionCount();
     }
 }

@@ -4,9 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,33 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
     public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
-    private static final int STREAMING = -1;
-
-    private record Route(
-            HttpMethod method, List<String> segments, AccessPolicy policy, int maxBodyBytes, HttpHandler handler) {
-        boolean acceptsMethod(HttpMethod requestMethod) {
-            return method.equals(requestMethod)
-                    || (method.equals(HttpMethod.GET) && requestMethod.equals(HttpMethod.HEAD));
-        }
-
-        /** Returns the path parameters, or null if the path does not match. */
-        @Nullable
-        Map<String, String> matchPath(String[] pathSegments) {
-            if (pathSegments.length != segments.size()) {
-                return null;
-            }
-            Map<String, String> parameters = HashMap.newHashMap(1);
-            for (int index = 0; index < pathSegments.length; index++) {
-                String segment = segments.get(index);
-                if (segment.startsWith("{")) {
-                    parameters.put(segment.substring(1, segment.length() - 1), pathSegments[index]);
-                } else if (!segment.equals(pathSegments[index])) {
-                    return null;
-                }
-            }
-            return parameters;
-        }
-    }
 
     private final List<Route> routes = new ArrayList<>();
     private BiConsumer<HttpExchange, HttpResponseStatus> responseListener = (exchange, status) -> {};
@@ -55,13 +26,19 @@ public final class Router {
 
     public Router addRoute(
             HttpMethod method, String pattern, AccessPolicy policy, int maxBodyBytes, HttpHandler handler) {
-        routes.add(new Route(method, List.of(splitPath(pattern)), policy, maxBodyBytes, handler));
+        routes.add(new Route(method, pattern, policy, maxBodyBytes, false, handler));
         return this;
     }
 
     /** Adds a route whose handler runs when the request head arrives, and may call {@link HttpExchange#readBody}. */
     public Router addStreamingRoute(HttpMethod method, String pattern, AccessPolicy policy, HttpHandler handler) {
-        return addRoute(method, pattern, policy, STREAMING, handler);
+        return addRoute(method, pattern, policy, Route.STREAMING, handler);
+    }
+
+    /** Adds a GET route, such as a health check, that is served even under overload and beyond the connection limit. */
+    public Router addControlRoute(String pattern, AccessPolicy policy, HttpHandler handler) {
+        routes.add(new Route(HttpMethod.GET, pattern, policy, 0, true, handler));
+        return this;
     }
 
     /** Calls {@code listener} on the loop before the head of any response is sent. It may set headers. */
@@ -74,29 +51,19 @@ public final class Router {
         responseListener.accept(exchange, status);
     }
 
-    void dispatch(HttpExchange exchange, MemoryBudget bodyBudget) {
-        String[] pathSegments = splitPath(exchange.getPath());
+    @Nullable
+    Route findRoute(HttpExchange exchange) {
         for (Route route : routes) {
-            Map<String, String> parameters =
-                    route.acceptsMethod(exchange.getMethod()) ? route.matchPath(pathSegments) : null;
-            if (parameters == null) {
-                continue;
+            if (route.acceptsMethod(exchange.getMethod()) && route.matchesPath(exchange.getPath())) {
+                return route;
             }
-            exchange.setPathParameters(parameters);
-            route.policy().authorizeRequest(exchange);
-            if (route.maxBodyBytes() == STREAMING) {
-                route.handler().handleExchange(exchange);
-            } else {
-                BodyAggregator.aggregateBody(exchange, route.maxBodyBytes(), bodyBudget, route.handler());
-            }
-            return;
         }
-        refuseUnroutedRequest(exchange, pathSegments);
+        return null;
     }
 
-    private void refuseUnroutedRequest(HttpExchange exchange, String[] pathSegments) {
+    void refuseUnroutedRequest(HttpExchange exchange) {
         String allowedMethods = routes.stream()
-                .filter(route -> route.matchPath(pathSegments) != null)
+                .filter(route -> route.matchesPath(exchange.getPath()))
                 .map(route -> route.method().equals(HttpMethod.GET)
                         ? "GET, HEAD"
                         : route.method().name())
@@ -110,9 +77,5 @@ public final class Router {
                             "METHOD_NOT_ALLOWED",
                             "method %s is not allowed, expected %s".formatted(exchange.getMethod(), allowedMethods));
         }
-    }
-
-    private static String[] splitPath(String path) {
-        return path.split("/", -1);
     }
 }

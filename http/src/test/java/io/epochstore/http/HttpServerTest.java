@@ -5,7 +5,9 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.epochstore.core.Payload;
 import io.epochstore.http.RawConnection.Reply;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.Authorizer;
@@ -37,7 +39,7 @@ class HttpServerTest {
     private static final String TOKEN = "0123456789abcdef0123456789abcdef";
     private static final String CHUNKED_JSON = "12\n{\"first_name\":\"a\"}\n0\n\n";
     private static final int MAX_BODY_BYTES = 100;
-    private static final HttpLimits SHORT_TIMEOUT = new HttpLimits(10, 1000, Duration.ofMillis(500));
+    private static final HttpLimits SHORT_TIMEOUT = new HttpLimits(10, Duration.ofMillis(500));
 
     private final NettyEventLoop loop = new NettyEventLoop("http-test", Throwable::printStackTrace);
     private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
@@ -170,12 +172,18 @@ class HttpServerTest {
                         .readReply()
                         .status())
                 .isEqualTo(431);
+        assertThat(connect()
+                        .sendText("GET /" + "x".repeat(5000) + " HTTP/1.1\n\n")
+                        .readReply()
+                        .status())
+                .isEqualTo(414);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "not a request\n\n",
+                "GET /echo/a HTTP/1.1\nHost: a\nHost: b\n\n",
                 "POST /json HTTP/1.1\nContent-Length: -5\n\n",
                 "POST /json HTTP/1.1\nContent-Length: 1\nContent-Length: 2\n\n",
                 "POST /json HTTP/1.1\nTransfer-Encoding: chunked\n\nzz\n",
@@ -235,71 +243,43 @@ class HttpServerTest {
         HttpExchange exchange = heldExchanges.take();
         loop.execute(() -> {
             exchange.beginResponse(OK, 10);
-            exchange.writeContent(new byte[4], () -> exchange.sendError(SERVICE_UNAVAILABLE, "UNAVAILABLE", "failed"));
+            exchange.writeContent(
+                    new Payload(new byte[4]), () -> exchange.sendError(SERVICE_UNAVAILABLE, "UNAVAILABLE", "failed"));
         });
         assertThat(connection.readHead().headers()).containsEntry("content-length", "10");
         assertThat(connection.readUntilClosed()).hasSize(4);
     }
 
     @Test
-    void closesConnectionBeyondLimit() throws IOException {
-        startServer(new HttpLimits(1, 1000, Duration.ofMinutes(1)));
-        assertThat(getStatus("/echo/a", "")).isEqualTo(200);
-        assertThat(connect().readUntilClosed()).isEmpty();
+    void servesAbsoluteFormTargetAndSendsDate() throws IOException {
+        Reply reply = connect()
+                .sendText("GET HTTP://store.test:80/echo/a?suffix=b HTTP/1.1\n\n")
+                .readReply();
+        assertThat(reply.body()).isEqualTo("{\"first_name\":\"ab\"}");
+        assertThat(reply.headers().get("date")).matches("\\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT");
     }
 
     @Test
-    void shedsBodiesBeyondMemoryBudget() throws Exception {
-        startServer(new HttpLimits(10, 15, Duration.ofMinutes(1)));
-        String request = createPost("/hold", HttpLimits.UNRESERVED_BODY_BYTES + 10);
-        RawConnection first = connect().sendText(request);
-        HttpExchange exchange = heldExchanges.take();
-        assertThat(connect().sendText(request).readReply().body()).contains("OVERLOADED");
-        RawConnection small = connect().sendText(createPost("/hold", HttpLimits.UNRESERVED_BODY_BYTES / 2));
-        heldExchanges.take().sendEmpty(OK);
-        assertThat(small.readReply().status()).isEqualTo(200);
-        exchange.sendEmpty(OK);
-        assertThat(first.readReply().status()).isEqualTo(200);
-        first.sendText(request);
-        heldExchanges.take().sendEmpty(OK);
-        assertThat(first.readReply().status()).isEqualTo(200);
-    }
-
-    @Test
-    void keepsRetainedReservationPastCompletionOfItsExchange() throws Exception {
+    void refusesHeaderValueThatWouldSplitTheResponse() throws Exception {
         connect().sendText("GET /hold HTTP/1.1\n\n");
-        connect().sendText("GET /hold HTTP/1.1\n\n");
-        HttpExchange first = heldExchanges.take();
-        HttpExchange second = heldExchanges.take();
-        MemoryBudget budget = new MemoryBudget(10);
-
-        CompletableFuture.runAsync(
-                        () -> {
-                            assertThat(budget.tryReserve(first, 10)).isTrue();
-                            Runnable releaseMemory = first.retainResources();
-                            first.sendEmpty(OK);
-                            assertThat(budget.tryReserve(second, 10)).isFalse();
-                            releaseMemory.run();
-                            assertThat(budget.tryReserve(second, 10)).isTrue();
-                            second.sendEmpty(OK);
-                        },
-                        loop)
-                .get();
+        HttpExchange exchange = heldExchanges.take();
+        assertThatIllegalArgumentException().isThrownBy(() -> exchange.setHeader("location", "/a\r\nset-cookie: b"));
+        exchange.sendEmpty(OK);
     }
 
+    /** Many clients read the response only after they have sent the whole body. */
     @Test
-    void countsRetainedExchangeAsConnectionAfterItsOwnHasClosed() throws Exception {
-        startServer(new HttpLimits(1, 1000, Duration.ofMinutes(1)));
-        RawConnection first = connect().sendText("GET /hold HTTP/1.1\nConnection: close\n\n");
-        HttpExchange exchange = heldExchanges.take();
-        Runnable release =
-                CompletableFuture.supplyAsync(exchange::retainResources, loop).get();
-        exchange.sendEmpty(OK);
-        first.readUntilClosed();
-
-        assertThat(connect().readUntilClosed()).isEmpty();
-        CompletableFuture.runAsync(release, loop).get();
-        assertThat(getStatus("/echo/a", "")).isEqualTo(200);
+    void deliversEarlyResponseToClientThatSendsItsBodyForSeconds() throws Exception {
+        int pieceCount = 30;
+        byte[] piece = new byte[100_000];
+        RawConnection connection =
+                connect().sendText("POST /json HTTP/1.1\nContent-Length: " + pieceCount * piece.length + "\n\n");
+        for (int index = 0; index < pieceCount; index++) {
+            Thread.sleep(100);
+            connection.sendBytes(piece);
+        }
+        assertThat(connection.readReply().status()).isEqualTo(413);
+        assertThat(connection.readUntilClosed()).isEmpty();
     }
 
     @Test
@@ -318,11 +298,7 @@ class HttpServerTest {
 
     private void writeChunks(HttpExchange exchange, byte[] chunk, AtomicLong chunkCount) {
         chunkCount.incrementAndGet();
-        exchange.writeContent(chunk, () -> loop.execute(() -> writeChunks(exchange, chunk, chunkCount)));
-    }
-
-    private static String createPost(String path, int bodyBytes) {
-        return "POST %s HTTP/1.1\nContent-Length: %d\n\n%s".formatted(path, bodyBytes, "x".repeat(bodyBytes));
+        exchange.writeContent(new Payload(chunk), () -> loop.execute(() -> writeChunks(exchange, chunk, chunkCount)));
     }
 
     private int getStatus(String path, String authorization) throws IOException {

@@ -4,18 +4,18 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
-import io.epochstore.client.ProtocolClient;
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpHandler;
+import io.epochstore.node.service.BlobService;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/find-missing}. A full batch has 7 MB of JSON, so it is parsed and formatted off the loop. */
-record FindMissingHandler(EventLoop loop, ProtocolClient client) implements HttpHandler {
+record FindMissingHandler(EventLoop loop, BlobService service) implements HttpHandler {
     /** Holds {@link Limits#MAX_BATCH_DIGESTS} digests, also with indentation. */
     static final int MAX_BODY_BYTES = 10 << 20;
 
@@ -38,7 +38,7 @@ record FindMissingHandler(EventLoop loop, ProtocolClient client) implements Http
             FindMissingRequest request = exchange.parseJsonBody(FindMissingRequest.class);
             List<Digest> digests = extractDigests(request);
             Evidence evidence = request.verify() ? Evidence.CONTENT : Evidence.INDEX;
-            return () -> client.findMissing(
+            return () -> service.findMissing(
                     digests, evidence, result -> steps.runLastStep(() -> sendResult(exchange, result)));
         });
     }

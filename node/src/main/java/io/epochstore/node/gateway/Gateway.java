@@ -7,16 +7,18 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpLimits;
 import io.epochstore.http.HttpServer;
-import io.epochstore.http.MemoryBudget;
 import io.epochstore.http.Router;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.SpoolDirectory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
@@ -24,24 +26,22 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * A node's HTTP data API. Each of its loops has its own connections, {@link ProtocolClient} and memory budgets, so a
- * request for a small blob never changes threads. It reaches every replica, its own included, as any client does.
+ * A node's HTTP data API. Each of its loops has its own {@link BlobService} and {@link ProtocolClient}, so a request stays on
+ * one thread. Large transfers have separate loops, and so cannot delay small requests.
  */
 public final class Gateway implements AutoCloseable {
     static final AsciiString EPOCH_HEADER = AsciiString.cached("Epochstore-Epoch");
-
-    /** Uploads, downloads and JSON bodies may each hold this part of the heap. */
-    private static final int HEAP_SHARE_DIVISOR = 8;
-
-    /** Covers what a connection holds outside the budgets: one small blob and its socket's buffers. */
-    private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
     private record Shard(NettyEventLoop loop, ProtocolClient client) {}
 
     private final GatewayConfig config;
     private final NodeMonitor monitor;
+    private final LocalReplica replica;
+    private final GatewayLimits limits;
+    private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RequestCounters counters = new RequestCounters();
     private final List<Shard> shards = new ArrayList<>();
     private final SpoolDirectory spool;
@@ -49,29 +49,32 @@ public final class Gateway implements AutoCloseable {
     private final HttpServer server;
 
     /** Starts the loops and listens. The caller holds the lock on the data directory. */
-    public Gateway(GatewayConfig config, NodeMonitor monitor, Consumer<Throwable> uncaughtExceptionHandler)
+    public Gateway(
+            GatewayConfig config,
+            NodeMonitor monitor,
+            LocalReplica replica,
+            Consumer<Throwable> uncaughtExceptionHandler)
             throws IOException {
         this.config = config;
         this.monitor = monitor;
+        this.replica = replica;
+        this.uncaughtExceptionHandler = uncaughtExceptionHandler;
+        limits = GatewayLimits.computeLimits(config.heapBytes(), config.threadCount());
         spool = SpoolDirectory.open(config.spoolDirectory());
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        long budgetBytes = heapBytes / HEAP_SHARE_DIVISOR / config.threadCount();
-        var limits = new HttpLimits(
-                Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, Integer.MAX_VALUE),
-                Math.max(budgetBytes, FindMissingHandler.MAX_BODY_BYTES),
-                HttpLimits.DEFAULTS.timeout());
         Credentials credentials = config.credentials();
         try {
-            List<HttpServer.Worker> workers = new ArrayList<>();
-            for (int index = 0; index < config.threadCount(); index++) {
-                Shard shard = createShard(index, uncaughtExceptionHandler);
-                shards.add(shard);
-                workers.add(new HttpServer.Worker(shard.loop().getNettyLoop(), createRouter(shard, budgetBytes)));
-            }
             server = new HttpServer(
-                    config.listenAddress(), credentials == null ? null : credentials::getHttpsContext, limits, workers);
+                    config.listenAddress(),
+                    credentials == null ? null : credentials::getHttpsContext,
+                    new HttpLimits(limits.maxConnectionCount(), HttpLimits.DEFAULTS.timeout()),
+                    IntStream.range(0, config.threadCount())
+                            .mapToObj(index -> startWorker("gateway-" + index, false))
+                            .toList(),
+                    IntStream.range(0, limits.bulkLoopCount())
+                            .mapToObj(index -> startWorker("bulk-" + index, true))
+                            .toList());
         } catch (RuntimeException e) {
             closeLoops();
             throw e;
@@ -95,22 +98,33 @@ public final class Gateway implements AutoCloseable {
         closeLoops();
     }
 
-    private Shard createShard(int index, Consumer<Throwable> uncaughtExceptionHandler) {
-        var loop = new NettyEventLoop(config.nodeEndpoint().name() + "-gateway-" + index, uncaughtExceptionHandler);
+    private HttpServer.Worker startWorker(String threadName, boolean isBulk) {
+        Endpoint endpoint = config.nodeEndpoint();
+        var loop = new NettyEventLoop(endpoint.name() + "-" + threadName, uncaughtExceptionHandler);
+        loop.keepSocketsOnLoop();
         Credentials credentials = config.credentials();
         var transport = new NettyTransport(
                 loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials());
-        var clientConfig = new ClientConfig(List.of(config.nodeEndpoint()));
-        return new Shard(loop, new ProtocolClient(loop, transport, clientConfig, monitor::isSuspected));
+        var client = new ProtocolClient(
+                loop,
+                new LocalReadTransport(loop, transport, endpoint, replica),
+                new ClientConfig(List.of(endpoint))
+                        .withLocalNode(endpoint.name())
+                        .withMaxChunkCount(limits.maxChunkCount()),
+                monitor::isSuspected);
+        shards.add(new Shard(loop, client));
+        var service = new BlobService(
+                loop, client, spool, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
+        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service), service.getBudget());
     }
 
-    private Router createRouter(Shard shard, long budgetBytes) {
+    private Router createRouter(NettyEventLoop loop, BlobService service) {
         AccessPolicy readPolicy = config.createAccessPolicy(Role.READ);
         AccessPolicy writePolicy = config.createAccessPolicy(Role.WRITE);
-        var downloads = new DownloadHandler(shard.client(), new MemoryBudget(budgetBytes));
-        var uploads = new UploadHandler(shard.loop(), shard.client(), spool, new MemoryBudget(budgetBytes));
-        var findMissing = new FindMissingHandler(shard.loop(), shard.client());
-        var lfs = new LfsBatchHandler(shard.client(), writePolicy, config.getScheme());
+        var downloads = new DownloadHandler(service, config.credentials() != null);
+        var uploads = new UploadHandler(loop, service);
+        var findMissing = new FindMissingHandler(loop, service);
+        var lfs = new LfsBatchHandler(service, writePolicy, config.getScheme());
         return new Router()
                 .addRoute(GET, "/cas/{digest}", readPolicy, 0, downloads)
                 .addStreamingRoute(PUT, "/cas/{digest}", writePolicy, uploads::handlePut)
@@ -118,13 +132,12 @@ public final class Gateway implements AutoCloseable {
                 .addRoute(POST, "/v1/find-missing", readPolicy, FindMissingHandler.MAX_BODY_BYTES, findMissing)
                 .addRoute(POST, "/lfs/objects/batch", readPolicy, LfsBatchHandler.MAX_BODY_BYTES, lfs)
                 .addRoute(GET, "/v1/node", readPolicy, status::handleNode)
-                .addRoute(GET, "/healthz", AccessPolicy.PUBLIC, status::handleHealth)
-                .addRoute(GET, "/readyz", AccessPolicy.PUBLIC, status::handleReadiness)
-                .addRoute(
-                        GET,
+                .addControlRoute("/healthz", AccessPolicy.PUBLIC, status::handleHealth)
+                .addControlRoute("/readyz", AccessPolicy.PUBLIC, status::handleReadiness)
+                .addControlRoute(
                         "/metrics",
                         config.createAccessPolicy(Role.ADMIN_READ),
-                        exchange -> status.handleMetrics(exchange, shard.loop()))
+                        exchange -> status.handleMetrics(exchange, loop))
                 .setResponseListener(this::recordResponse);
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of a {@link Gateway}.
  *
  * @param nodeEndpoint the RPC endpoint of the gateway's own node, which is its seed
+ * @param heapBytes the node's share of the JVM's heap limit
  * @param credentials null for plain HTTP without tokens
  */
 public record GatewayConfig(
@@ -21,6 +22,7 @@ public record GatewayConfig(
         InetSocketAddress listenAddress,
         Path spoolDirectory,
         int threadCount,
+        long heapBytes,
         @Nullable Credentials credentials) {
     String getScheme() {
         return credentials == null ? "http" : "https";

@@ -5,7 +5,6 @@ import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
-import io.epochstore.client.ProtocolClient;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.ErrorCode;
@@ -14,10 +13,11 @@ import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpHandler;
 import io.epochstore.http.Json;
+import io.epochstore.node.service.BlobService;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The Git LFS batch API. An object's ID is the SHA-256 of its content, so its transfer is a plain {@code PUT} or {@code GET}
  * of {@code /cas/SHA256}, and the server keeps no state.
  */
-record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String scheme) implements HttpHandler {
+record LfsBatchHandler(BlobService service, AccessPolicy writePolicy, String scheme) implements HttpHandler {
     static final int MAX_BODY_BYTES = 256 << 10;
 
     /** The client sends 100 unless it is configured otherwise. */
@@ -76,7 +76,7 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
     public void handleExchange(HttpExchange exchange) {
         BatchRequest request = Json.parseExtensibleRequest(exchange.getBody(), BatchRequest.class);
         List<Pointer> pointers = validateRequest(request);
-        Batch batch = new Batch(exchange, getBaseUrl(exchange), pointers);
+        Batch batch = new Batch(exchange, PublicUrls.getBaseUrl(exchange, scheme), pointers);
         List<Digest> digests = pointers.stream()
                 .filter(Pointer::isValid)
                 .map(Pointer::getDigest)
@@ -97,7 +97,7 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
     /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */
     private void planUploads(Batch batch, List<Digest> digests) {
         Runnable release = batch.exchange().retainResources();
-        client.findMissing(digests, Evidence.CONTENT, result -> {
+        service.findMissing(digests, Evidence.CONTENT, result -> {
             release.run();
             Set<Digest> missing =
                     new HashSet<>(result instanceof ExistenceResult.Checked checked ? checked.missing() : digests);
@@ -109,30 +109,18 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
 
     /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */
     private void planDownloads(Batch batch, List<Digest> digests) {
-        Map<Digest, GetResult> results = new HashMap<>();
         Runnable release = batch.exchange().retainResources();
-        Runnable respondIfComplete = () -> {
-            if (results.size() == digests.size()) {
-                release.run();
-                batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
-                    case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
-                    case GetResult.Found found
-                    when found.size() != pointer.size() ->
-                        createError(
-                                pointer,
-                                422,
-                                "the blob has %d bytes, expected %d".formatted(found.size(), pointer.size()));
-                    case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
-                });
-            }
-        };
-        respondIfComplete.run();
-        for (Digest digest : digests) {
-            client.getSize(digest, result -> {
-                results.put(digest, result);
-                respondIfComplete.run();
+        service.readSizes(new LinkedHashSet<>(digests), results -> {
+            release.run();
+            batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
+                case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
+                case GetResult.Found found
+                when found.size() != pointer.size() ->
+                    createError(
+                            pointer, 422, "the blob has %d bytes, expected %d".formatted(found.size(), pointer.size()));
+                case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
             });
-        }
+        });
     }
 
     private static List<Pointer> validateRequest(BatchRequest request) {
@@ -156,15 +144,6 @@ record LfsBatchHandler(ProtocolClient client, AccessPolicy writePolicy, String s
             throw createUnprocessable("unsupported transfers %s, expected %s".formatted(request.transfers(), TRANSFER));
         }
         return pointers;
-    }
-
-    /** Returns the URL by which the client reached this node, which may be that of a load balancer. */
-    private String getBaseUrl(HttpExchange exchange) {
-        String host = exchange.findHeader(HttpHeaderNames.HOST);
-        if (host == null) {
-            throw HttpException.createInvalidRequest("the Host header is missing");
-        }
-        return ("https".equalsIgnoreCase(exchange.findHeader("x-forwarded-proto")) ? "https" : scheme) + "://" + host;
     }
 
     private static HttpException createUnprocessable(String message) {

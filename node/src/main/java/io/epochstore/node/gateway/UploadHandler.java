@@ -1,40 +1,35 @@
 package io.epochstore.node.gateway;
 
-import io.epochstore.client.BlobSource;
 import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
-import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
-import io.epochstore.http.MemoryBudget;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.UploadRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * {@code PUT /cas/SHA256} and {@code POST /cas}. The whole body is received and hashed before any replica sees it, so a
- * truncated or wrong upload stores nothing, and a write can be repeated on other replicas after an epoch change.
- */
-record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool, MemoryBudget budget) {
-    /** A larger body, or one of unknown size, goes through a spool file. */
-    private static final int MAX_IN_MEMORY_BYTES = 4 << 20;
-
-    /** Two chunks while the body arrives, and one for each replica afterwards. */
-    private static final int SPOOLED_UPLOAD_BYTES = ReplicaSet.SIZE * Limits.CHUNK_BYTES;
+/** {@code PUT /cas/SHA256} and {@code POST /cas}. */
+record UploadHandler(EventLoop loop, BlobService service) {
+    private enum Existence {
+        SAVED,
+        MISSING,
+        UNDECIDED
+    }
 
     /** The JDK's client waits 5 s for {@code 100 Continue}, and takes a later one for the final response. */
     private static final long MAX_CONTINUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -45,110 +40,111 @@ record UploadHandler(EventLoop loop, ProtocolClient client, SpoolDirectory spool
 
     void handlePut(HttpExchange exchange) {
         Digest digest = ApiErrors.parseDigest(exchange.getPathParameter("digest"));
-        Long epoch = parseEpochHeader(exchange);
-        SpoolingReceiver.checkSize(exchange.getContentLength());
-        if (exchange.expectsContinue() && epoch == null) {
-            receivePutUnlessSaved(exchange, digest);
+        UploadRequest request = parseRequest(exchange, digest);
+        if (!exchange.hasSmallBody() && exchange.moveToBulkLoop()) {
+            return;
+        }
+        var preconditions = new Preconditions(exchange, digest);
+        if (canSkipBody(exchange, request) || preconditions.hasIfMatch() || preconditions.failsIfNoneMatch()) {
+            checkExistence(
+                    digest,
+                    existence -> exchange.runGuarded(() -> continuePut(exchange, request, preconditions, existence)));
         } else {
-            receivePut(exchange, digest, epoch);
+            receivePut(exchange, request, preconditions.entityTag());
         }
     }
 
     void handlePost(HttpExchange exchange) {
         checkContentType(exchange);
-        Long epoch = parseEpochHeader(exchange);
-        SpoolingReceiver.checkSize(exchange.getContentLength());
-        receiveBlob(
-                exchange,
-                (digest, source) -> writeBlob(
-                        exchange,
-                        digest,
-                        source,
-                        epoch,
-                        saved -> exchange.setHeader(HttpHeaderNames.LOCATION, "/cas/" + digest)
-                                .sendJson(
-                                        HttpResponseStatus.CREATED,
-                                        new PostResponse(digest.toString(), saved.size()))));
+        UploadRequest request = parseRequest(exchange, null);
+        String pathPrefix = PublicUrls.getPathPrefix(exchange);
+        if (exchange.hasSmallBody() || !exchange.moveToBulkLoop()) {
+            receiveBlob(
+                    exchange,
+                    request,
+                    saved -> exchange.setHeader(HttpHeaderNames.LOCATION, pathPrefix + "/cas/" + saved.digest())
+                            .setHeader(HttpHeaderNames.ETAG, Preconditions.formatEntityTag(saved.digest()))
+                            .sendJson(
+                                    HttpResponseStatus.CREATED,
+                                    new PostResponse(saved.digest().toString(), saved.size())));
+        }
     }
 
-    /** The caller may delete its file after a 200, so the body is skipped only for verified copies. */
-    private void receivePutUnlessSaved(HttpExchange exchange, Digest digest) {
-        AtomicBoolean isDecided = new AtomicBoolean();
-        Consumer<Boolean> decision = isSaved -> {
-            if (isDecided.getAndSet(true)) {
-                return;
-            }
-            if (isSaved) {
-                exchange.sendEmpty(HttpResponseStatus.OK);
-            } else {
-                exchange.runGuarded(() -> receivePut(exchange, digest, null));
+    /** The caller may delete its file once it learns that the blob exists, so only verified copies count. */
+    private void checkExistence(Digest digest, Consumer<Existence> callback) {
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        Consumer<Existence> firstAnswer = existence -> {
+            if (!isAnswered.getAndSet(true)) {
+                callback.accept(existence);
             }
         };
-        EventLoop.Timer timer = loop.schedule(MAX_CONTINUE_DELAY_NANOS, () -> decision.accept(false));
-        client.findMissing(List.of(digest), Evidence.CONTENT, result -> {
+        EventLoop.Timer timer = loop.schedule(MAX_CONTINUE_DELAY_NANOS, () -> firstAnswer.accept(Existence.UNDECIDED));
+        service.findMissing(List.of(digest), Evidence.CONTENT, result -> {
             timer.cancel();
-            decision.accept(result instanceof ExistenceResult.Checked checked
-                    && checked.missing().isEmpty());
-        });
-    }
-
-    private void receivePut(HttpExchange exchange, Digest expectedDigest, @Nullable Long epoch) {
-        receiveBlob(exchange, (digest, source) -> {
-            if (digest.equals(expectedDigest)) {
-                writeBlob(
-                        exchange,
-                        digest,
-                        source,
-                        epoch,
-                        saved -> exchange.sendEmpty(
-                                saved.wasAlreadySaved() ? HttpResponseStatus.OK : HttpResponseStatus.CREATED));
+            if (result instanceof ExistenceResult.Checked checked
+                    && checked.undecided().isEmpty()) {
+                firstAnswer.accept(checked.missing().isEmpty() ? Existence.SAVED : Existence.MISSING);
             } else {
-                source.close();
-                String message = "the SHA-256 of the body (%d bytes) is %s, expected %s"
-                        .formatted(source.getSize(), digest, expectedDigest);
-                exchange.sendFailure(ApiErrors.convertFailure(new Failed(ErrorCode.DIGEST_MISMATCH, message)));
+                firstAnswer.accept(Existence.UNDECIDED);
             }
         });
     }
 
-    /** Passes the body and its digest to {@code onReceived}, which owns the source. */
-    private void receiveBlob(HttpExchange exchange, BiConsumer<Digest, BlobSource> onReceived) {
-        long size = exchange.getContentLength();
-        if (size < 0 || size > MAX_IN_MEMORY_BYTES) {
-            budget.reserve(
-                    exchange,
-                    SPOOLED_UPLOAD_BYTES,
-                    () -> new SpoolingReceiver(loop, spool, exchange, onReceived).start());
-        } else if (size > Limits.MAX_INLINE_BYTES) {
-            budget.reserve(exchange, size, () -> exchange.readBody(new ArrayReceiver(loop, (int) size, onReceived)));
-        } else {
-            exchange.readBody(new ArrayReceiver(loop, (int) size, onReceived));
+    private void continuePut(
+            HttpExchange exchange, UploadRequest request, Preconditions preconditions, Existence existence) {
+        if (preconditions.failsIfMatch() || (preconditions.hasIfMatch() && existence == Existence.MISSING)) {
+            throw preconditions.createFailure("If-Match");
+        } else if (preconditions.hasIfMatch() && existence == Existence.UNDECIDED) {
+            throw ApiErrors.convertFailure(new Failed(
+                    ErrorCode.UNAVAILABLE, "cannot decide If-Match: the blob is not proven saved or absent"));
+        } else if (existence == Existence.SAVED && preconditions.failsIfNoneMatch()) {
+            throw preconditions.createFailure("If-None-Match");
+        } else if (existence == Existence.SAVED && canSkipBody(exchange, request)) {
+            exchange.setHeader(HttpHeaderNames.ETAG, preconditions.entityTag()).sendEmpty(HttpResponseStatus.OK);
+        } else if (!exchange.isComplete()) {
+            receivePut(exchange, request, preconditions.entityTag());
         }
     }
 
-    private void writeBlob(
-            HttpExchange exchange,
-            Digest digest,
-            BlobSource source,
-            @Nullable Long epoch,
-            Consumer<PutResult.Saved> onSaved) {
-        if (exchange.isComplete()) {
-            source.close();
-            return;
-        }
-        Runnable release = exchange.retainResources();
+    private void receivePut(HttpExchange exchange, UploadRequest request, String entityTag) {
+        receiveBlob(
+                exchange,
+                request,
+                saved -> exchange.setHeader(HttpHeaderNames.ETAG, entityTag)
+                        .sendEmpty(saved.wasAlreadySaved() ? HttpResponseStatus.OK : HttpResponseStatus.CREATED));
+    }
+
+    private void receiveBlob(HttpExchange exchange, UploadRequest request, Consumer<PutResult.Saved> onSaved) {
         Consumer<PutResult> callback = result -> {
-            release.run();
             switch (result) {
                 case PutResult.Saved saved -> onSaved.accept(saved);
                 case Failed failure -> exchange.sendFailure(ApiErrors.convertFailure(failure));
             }
         };
-        if (epoch == null) {
-            client.put(digest, source, callback);
-        } else {
-            client.putAtEpoch(epoch, digest, source, callback);
+        if (!exchange.hasSmallBody()) {
+            new UploadReceiver(service, exchange, request, callback).start();
+            return;
         }
+        exchange.aggregateBody(Limits.MAX_INLINE_BYTES, _ -> {
+            Runnable release = exchange.retainResources();
+            service.writeBlob(request, new Payload(exchange.getBody()), result -> {
+                release.run();
+                callback.accept(result);
+            });
+        });
+    }
+
+    private static boolean canSkipBody(HttpExchange exchange, UploadRequest request) {
+        return exchange.expectsContinue() && request.epoch() == null;
+    }
+
+    private static UploadRequest parseRequest(HttpExchange exchange, @Nullable Digest digest) {
+        long size = exchange.getContentLength();
+        Failed excess = UploadRequest.findSizeExcess(size);
+        if (excess != null) {
+            throw ApiErrors.convertFailure(excess);
+        }
+        return new UploadRequest(digest, size < 0 ? UploadRequest.UNKNOWN_SIZE : size, parseEpochHeader(exchange));
     }
 
     /** A POST names no digest, so nothing else would detect that the body is a form around the caller's file. */

@@ -13,6 +13,7 @@ import io.epochstore.net.ServerConfig;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.node.gateway.Gateway;
 import io.epochstore.node.gateway.GatewayConfig;
+import io.epochstore.node.gateway.LocalReplica;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.store.LocalStore;
@@ -37,6 +38,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final String SPOOL_DIRECTORY = "spool";
 
     private final NodeProcessConfig config;
+    private final long heapBytes;
     private final long cacheBytes;
     private final NettyEventLoop loop;
 
@@ -49,6 +51,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private NodeProcess(NodeProcessConfig config, int jvmNodeCount) {
         cacheBytes = NodeConfig.computeCacheBytes(Runtime.getRuntime().maxMemory(), jvmNodeCount);
+        heapBytes = Runtime.getRuntime().maxMemory() / jvmNodeCount;
         this.config = config;
         resources = new ResourceStack(config.name());
         loop = resources.addResource(new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException));
@@ -122,8 +125,10 @@ public final class NodeProcess implements AutoCloseable {
                 httpAddress,
                 config.dataDirectory().resolve(SPOOL_DIRECTORY),
                 config.gatewayThreadCount(),
+                heapBytes,
                 credentials);
-        Gateway gateway = resources.addResource(new Gateway(gatewayConfig, replica, this::handleUncaughtException));
+        Gateway gateway = resources.addResource(
+                new Gateway(gatewayConfig, replica, new LocalReplica(loop, replica), this::handleUncaughtException));
 
         long capacityBytes = config.capacityBytes() > 0
                 ? config.capacityBytes()

@@ -1,5 +1,6 @@
 package io.epochstore.node.process;
 
+import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
@@ -61,11 +62,16 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
+        handleRequest(request, Deadline.NONE, responder);
+    }
+
+    @Override
+    public void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
         StorageNode node = startedNode.getNow(null);
         if (node == null) {
             responder.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is starting"));
         } else {
-            node.handleRequest(request, responder);
+            node.handleRequest(request, deadlineNanos, responder);
         }
     }
 

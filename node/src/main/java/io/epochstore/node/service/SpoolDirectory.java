@@ -1,4 +1,4 @@
-package io.epochstore.node.gateway;
+package io.epochstore.node.service;
 
 import io.epochstore.client.Failed;
 import io.epochstore.core.message.ErrorCode;
@@ -9,17 +9,18 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.UUID;
 
 /** The temporary files of large uploads. Thread-safe; every method blocks on the file system. */
-record SpoolDirectory(Path path) {
+public record SpoolDirectory(Path path) {
     /** Left free for the store, which shares the file system and needs space to compact. */
     private static final long RESERVED_BYTES = 2L * StoreOptions.MAX_SEGMENT_BYTES;
 
     private static final String SUFFIX = ".upload";
 
     /** Creates the directory, and deletes the uploads that an earlier process left. */
-    static SpoolDirectory open(Path path) throws IOException {
+    public static SpoolDirectory open(Path path) throws IOException {
         Files.createDirectories(path);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
             for (Path file : files) {
@@ -29,15 +30,16 @@ record SpoolDirectory(Path path) {
         return new SpoolDirectory(path);
     }
 
-    /** Throws {@link HttpException} with 507 unless {@code byteCount} more bytes fit. */
-    void checkSpace(long byteCount) {
+    /** Returns a failure unless {@code byteCount} more bytes fit. */
+    Optional<Failed> checkSpace(long byteCount) {
         long freeBytes = Math.max(0, path.toFile().getUsableSpace() - RESERVED_BYTES);
-        if (byteCount > freeBytes) {
-            throw ApiErrors.convertFailure(new Failed(
-                    ErrorCode.NO_SPACE,
-                    "this node cannot spool %d bytes of the upload, freeBytes=%d; use another node"
-                            .formatted(byteCount, freeBytes)));
+        if (byteCount <= freeBytes) {
+            return Optional.empty();
         }
+        return Optional.of(new Failed(
+                ErrorCode.NO_SPACE,
+                "this node cannot spool %d bytes of the upload, freeBytes=%d; use another node"
+                        .formatted(byteCount, freeBytes)));
     }
 
     /** Returns a new file that is deleted when it is closed. */

@@ -1,24 +1,36 @@
 package io.epochstore.http;
 
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Validates the headers that change the meaning of a request body. The server decodes only chunked framing, so a handler
- * would take a compressed or partial body for the whole content.
+ * Refuses malformed and ambiguous requests, and headers that change the meaning of a body. The server decodes only chunked
+ * framing, so a handler would take a compressed or partial body for the whole content.
  */
-final class BodyHeaders {
+final class RequestValidator {
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[,\\s]+");
 
-    private BodyHeaders() {}
+    private RequestValidator() {}
 
-    /** Returns why the body of {@code request} cannot be passed to a handler, or null if it can. */
+    /** Returns why {@code request} cannot be passed to a handler, or null if it can. */
     static @Nullable HttpException findRefusal(HttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            return describeDecoderFailure(request.decoderResult().cause());
+        }
+        List<String> hosts = request.headers().getAll(HttpHeaderNames.HOST);
+        if (hosts.size() > 1) {
+            return createRefusal("Host", String.join(", ", hosts), "one value");
+        }
         String transferCodings = findJoinedValues(request.headers(), HttpHeaderNames.TRANSFER_ENCODING);
         if (transferCodings != null && !request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
             return createRefusal("Transfer-Encoding", transferCodings, "Content-Length or HTTP/1.1");
@@ -37,6 +49,19 @@ final class BodyHeaders {
         return contentRange == null
                 ? null
                 : createRefusal("Content-Range", contentRange, "the whole content in one request");
+    }
+
+    static HttpException describeDecoderFailure(Throwable cause) {
+        if (cause instanceof TooLongFrameException) {
+            return new HttpException(
+                    cause instanceof TooLongHttpLineException
+                            ? HttpResponseStatus.REQUEST_URI_TOO_LONG
+                            : HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                    "TOO_LARGE",
+                    String.valueOf(cause.getMessage()));
+        }
+        String kind = cause instanceof PrematureChannelClosureException ? "truncated" : "malformed";
+        return HttpException.createInvalidRequest("%s HTTP request: %s".formatted(kind, cause.getMessage()));
     }
 
     /** Repeated headers are equivalent to one with a comma-separated list (RFC 9110, section 5.3). */

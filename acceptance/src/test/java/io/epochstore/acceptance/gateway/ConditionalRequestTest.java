@@ -1,0 +1,115 @@
+package io.epochstore.acceptance.gateway;
+
+import static io.epochstore.acceptance.gateway.GatewayClient.assertError;
+import static io.epochstore.acceptance.gateway.GatewayClient.createContent;
+import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.core.Digest;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What caches and reverse proxies need of the data API. */
+class ConditionalRequestTest {
+    @RegisterExtension
+    static final ClusterFixture FIXTURE = new ClusterFixture();
+
+    private final GatewayClient gateway = new GatewayClient(FIXTURE, "node-1");
+
+    @BeforeAll
+    static void startCluster() {
+        FIXTURE.startCluster(ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        FIXTURE.getAdminClient().waitUntilSettled(ClusterFixture.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 3_000_000})
+    void letsCachesKeepBlobsButNotTheirAbsence(int size) {
+        byte[] content = createContent(size);
+        assertThat(gateway.getBlob(Digest.compute(content)).headers().firstValue("Cache-Control"))
+                .hasValue("no-store");
+
+        Digest digest = gateway.putBlob(content);
+
+        HttpResponse<byte[]> response = gateway.getBlob(digest);
+        assertThat(response.headers().firstValue("ETag")).hasValue("\"" + digest + "\"");
+        assertThat(response.headers().firstValue("Cache-Control")).hasValue("max-age=31536000, immutable");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            If-None-Match     | "TAG"                         | 304
+            If-None-Match     | "a", W/"TAG"                  | 304
+            If-None-Match     | *                             | 304
+            If-None-Match     | "a"                           | 206
+            If-Match          | "a","TAG"                     | 206
+            If-Match          | *                             | 206
+            If-Match          | W/"TAG"                       | 412
+            If-Range          | "TAG"                         | 206
+            If-Range          | "a"                           | 200
+            If-Modified-Since | Thu, 01 Jan 2099 00:00:00 GMT | 206
+            """)
+    void evaluatesConditionOfRead(String header, String value, int expectedStatus) {
+        byte[] content = createContent(200_000);
+        Digest digest = Digest.compute(content);
+        HttpRequest.Builder request = gateway.createRequest("/cas/" + digest)
+                .header("Range", "bytes=1-")
+                .header(header, value.replace("TAG", digest.toString()));
+        assertError(gateway.sendRequest(request), 404, "NOT_FOUND");
+
+        gateway.putBlob(content);
+
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void evaluatesConditionOfWrite() {
+        byte[] content = createContent(100);
+        HttpRequest.Builder create = gateway.createPut(content).header("If-None-Match", "*");
+        HttpRequest.Builder replace = gateway.createPut(content).header("If-Match", "*");
+
+        assertError(gateway.sendRequest(replace), 412, "PRECONDITION_FAILED");
+        assertThat(gateway.sendRequest(create).statusCode()).isEqualTo(201);
+        assertError(gateway.sendRequest(create), 412, "PRECONDITION_FAILED");
+        assertThat(gateway.sendRequest(replace).statusCode()).isIn(200, 201);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/a/store, /a/store", "/store/, /store", "/, ''"})
+    void includesProxyHostAndPrefixInUrls(String prefix, String expectedPrefix) {
+        byte[] content = createContent(100);
+        String expectedPath = expectedPrefix + "/cas/" + Digest.compute(content);
+        String batch = "{\"operation\": \"upload\", \"objects\": [{\"oid\": \"%s\", \"size\": 100}]}"
+                .formatted(Digest.compute(content));
+
+        assertThat(parseJson(postThroughProxy(prefix, "/lfs/objects/batch", batch.getBytes(StandardCharsets.UTF_8)))
+                        .at("/objects/0/actions/upload/href")
+                        .asString())
+                .isEqualTo("https://store.test:8443" + expectedPath);
+        assertThat(postThroughProxy(prefix, "/cas", content).headers().firstValue("Location"))
+                .hasValue(expectedPath);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "//store.test", "/a?b", "/a b"})
+    void refusesPrefixThatIsNoPath(String prefix) {
+        assertError(postThroughProxy(prefix, "/cas", createContent(100)), 400, "INVALID_REQUEST");
+    }
+
+    private HttpResponse<byte[]> postThroughProxy(String prefix, String path, byte[] body) {
+        return gateway.sendRequest(gateway.createRequest(path)
+                .header("X-Forwarded-Prefix", prefix)
+                .header("X-Forwarded-Host", "store.test:8443, inner.test")
+                .header("X-Forwarded-Proto", "https, http")
+                .POST(BodyPublishers.ofByteArray(body)));
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochstore.http;
+
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The decoded messages of a connection that cannot be processed yet. */
+final class InputBacklog {
+    /** Charged for every message, since one read can hold thousands of pipelined requests. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+    private final Deque<HttpObject> messages = new ArrayDeque<>(2);
+    private long byteCount;
+
+    boolean isEmpty() {
+        return messages.isEmpty();
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Whether the socket may be read. A small body that waits does not stop that, which would cost two system calls. */
+    boolean permitsReading() {
+        return messages.isEmpty() || (messages.size() == 1 && messages.getFirst() instanceof LastHttpContent);
+    }
+
+    HttpObject getFirst() {
+        return messages.getFirst();
+    }
+
+    void addLast(HttpObject message) {
+        messages.addLast(message);
+        byteCount += computeSize(message);
+    }
+
+    /** Returns the first message, which the caller releases. */
+    HttpObject removeFirst() {
+        HttpObject message = messages.removeFirst();
+        byteCount -= computeSize(message);
+        return message;
+    }
+
+    void discardMessages() {
+        while (!isEmpty()) {
+            ReferenceCountUtil.release(removeFirst());
+        }
+    }
+
+    private static int computeSize(HttpObject message) {
+        return MESSAGE_OVERHEAD_BYTES
+                + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+    }
+}

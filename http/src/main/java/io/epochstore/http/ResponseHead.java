@@ -1,0 +1,37 @@
+package io.epochstore.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The headers of a response, and their encoding. Netty's header map and encoder cost more than a small GET's other work. */
+final class ResponseHead {
+    private record Header(String name, String value) {}
+
+    private static final int TYPICAL_BYTES = 384;
+
+    private final List<Header> headers = new ArrayList<>();
+
+    void setHeader(String name, String value) {
+        if (value.indexOf('\r') >= 0 || value.indexOf('\n') >= 0 || value.indexOf('\0') >= 0) {
+            throw new IllegalArgumentException("the value of the header %s contains CR, LF or NUL".formatted(name));
+        }
+        for (int index = 0; index < headers.size(); index++) {
+            if (headers.get(index).name.equalsIgnoreCase(name)) {
+                headers.set(index, new Header(name, value));
+                return;
+            }
+        }
+        headers.add(new Header(name, value));
+    }
+
+    byte[] encodeHead(HttpResponseStatus status) {
+        var text = new StringBuilder(TYPICAL_BYTES);
+        text.append("HTTP/1.1 ").append(status.code()).append(' ').append(status.reasonPhrase());
+        for (Header header : headers) {
+            text.append("\r\n").append(header.name).append(": ").append(header.value);
+        }
+        return text.append("\r\n\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
+    }
+}

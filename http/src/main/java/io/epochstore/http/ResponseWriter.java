@@ -1,0 +1,97 @@
+package io.epochstore.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+
+/** Writes one connection's responses, and tracks what its socket has not taken yet. A failed write closes the channel. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ResponseWriter {
+    /** TLS copies what it encrypts. A small piece bounds that copy, and is still in the CPU's cache when it is sent. */
+    private static final int MAX_COPIED_BYTES = 64 << 10;
+
+    private final Channel channel;
+    private final boolean isEncrypted;
+    private final Runnable progressListener;
+    private int pendingWriteCount;
+    private long unsentBytes;
+
+    /** Creates a writer that calls {@code progressListener} when the socket takes a write that had to wait. */
+    ResponseWriter(Channel channel, Runnable progressListener) {
+        this.channel = channel;
+        this.progressListener = progressListener;
+        isEncrypted = channel.pipeline().get(SslHandler.class) != null;
+    }
+
+    /** Whether a write waits for the client to read. */
+    boolean isBlocked() {
+        return pendingWriteCount > 0;
+    }
+
+    /** Returns the size of the pending messages. Streamed content is charged by its producer, and is not included. */
+    long getUnsentBytes() {
+        return unsentBytes;
+    }
+
+    void writeMessage(byte[] head, byte[] content) {
+        int byteCount = head.length + content.length;
+        ByteBuf message = content.length <= MAX_COPIED_BYTES
+                ? channel.alloc().ioBuffer(byteCount).writeBytes(head).writeBytes(content)
+                : Unpooled.wrappedBuffer(head, content);
+        tryWrite(message, byteCount, () -> {});
+    }
+
+    /** Queues the head of a streamed response, which leaves with the first content. */
+    void writeHead(byte[] head) {
+        channel.write(channel.alloc().ioBuffer(head.length).writeBytes(head), channel.voidPromise());
+    }
+
+    /** Takes over {@code content}, and runs {@code onWritten} once the socket has taken all of it. */
+    void writeContent(ByteBuf content, Runnable onWritten) {
+        while (content.isReadable() && channel.isActive()) {
+            int length = isEncrypted ? Math.min(content.readableBytes(), MAX_COPIED_BYTES) : content.readableBytes();
+            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writeContent(content, onWritten))) {
+                return;
+            }
+        }
+        content.release();
+        if (channel.isActive()) {
+            onWritten.run();
+        }
+    }
+
+    /** Signals the end of the last response. TLS omits it, since many clients then stop sending with an error. */
+    void shutDownOutput() {
+        if (!isEncrypted && channel instanceof DuplexChannel socket && !socket.isOutputShutdown()) {
+            socket.shutdownOutput();
+        }
+    }
+
+    /** Returns true if the write has ended. Otherwise runs {@code continuation} when it does, also after a failure. */
+    private boolean tryWrite(ByteBuf bytes, int chargedBytes, Runnable continuation) {
+        ChannelFuture write = channel.writeAndFlush(bytes);
+        if (write.isDone()) {
+            closeOnFailure(write);
+            return true;
+        }
+        pendingWriteCount++;
+        unsentBytes += chargedBytes;
+        write.addListener(_ -> {
+            pendingWriteCount--;
+            unsentBytes -= chargedBytes;
+            closeOnFailure(write);
+            continuation.run();
+            progressListener.run();
+        });
+        return false;
+    }
+
+    private void closeOnFailure(ChannelFuture write) {
+        if (!write.isSuccess()) {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.epochstore.node.service;
+
+import io.epochstore.client.BlobSource;
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.client.ProtocolClient;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
+import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Reads, writes and existence checks for the clients that one event loop serves, whatever their protocol. Every method and
+ * callback runs on that loop. No transfer waits for another one: see {@link TransferMemory}.
+ */
+public final class BlobService {
+    /** With more uploads at once the replicas are busy anyway, and each streamed one holds upload slots of the client. */
+    private static final int MAX_STREAMED_UPLOAD_COUNT = 2;
+
+    final EventLoop loop;
+    final ProtocolClient client;
+    final SpoolDirectory spool;
+
+    private final long memoryBytes;
+    private final MemoryBudget budget;
+    private final boolean expectsLargeBlobs;
+    private int streamedUploadCount;
+
+    /**
+     * Creates a service.
+     *
+     * @param memoryBytes the capacity of {@link #getBudget}
+     * @param expectsLargeBlobs whether a download may fetch a whole chunk before it knows the size, which saves a round trip
+     */
+    public BlobService(
+            EventLoop loop, ProtocolClient client, SpoolDirectory spool, long memoryBytes, boolean expectsLargeBlobs) {
+        this.loop = loop;
+        this.client = client;
+        this.spool = spool;
+        this.memoryBytes = memoryBytes;
+        this.expectsLargeBlobs = expectsLargeBlobs;
+        budget = new MemoryBudget(memoryBytes);
+    }
+
+    /** Returns the budget of the transfers, to which the transports on this loop charge their own buffers. */
+    public MemoryBudget getBudget() {
+        return budget;
+    }
+
+    /** See {@link ProtocolClient#getSize}. */
+    public void readSize(Digest digest, Consumer<GetResult> callback) {
+        client.getSize(digest, callback);
+    }
+
+    /** Calls {@link #readSize} for all {@code digests} at once. */
+    public void readSizes(Set<Digest> digests, Consumer<Map<Digest, GetResult>> callback) {
+        Map<Digest, GetResult> results = new HashMap<>();
+        if (digests.isEmpty()) {
+            callback.accept(results);
+        }
+        for (Digest digest : digests) {
+            readSize(digest, result -> {
+                results.put(digest, result);
+                if (results.size() == digests.size()) {
+                    callback.accept(results);
+                }
+            });
+        }
+    }
+
+    /** See {@link ProtocolClient#findMissing(List, Evidence, Consumer)}. */
+    public void findMissing(List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
+        client.findMissing(digests, evidence, callback);
+    }
+
+    /** Returns a download that has not started. */
+    public Download createDownload(Digest digest, ByteRange range, Download.Listener listener) {
+        return new Download(this, digest, range, listener, expectsLargeBlobs);
+    }
+
+    /** Returns an upload that has not started, for content that arrives in pieces. */
+    public Upload createUpload(UploadRequest request, Upload.Listener listener) {
+        return new Upload(this, request, listener);
+    }
+
+    /** Saves content that is in memory as a whole, which it borrows. It is hashed on the loop, and so should be small. */
+    public void writeBlob(UploadRequest request, Payload content, Consumer<PutResult> callback) {
+        Digest digest = Digest.compute(content);
+        Failed mismatch = request.findMismatch(digest, content.getLength());
+        if (mismatch == null) {
+            BlobWrite.startWrite(this, request, digest, BlobSource.fromPayload(content), callback);
+        } else {
+            callback.accept(mismatch);
+        }
+    }
+
+    TransferMemory createTransferMemory() {
+        return new TransferMemory(budget, memoryBytes);
+    }
+
+    boolean tryAcquireStreamingSlot() {
+        if (streamedUploadCount == MAX_STREAMED_UPLOAD_COUNT) {
+            return false;
+        }
+        streamedUploadCount++;
+        return true;
+    }
+
+    void releaseStreamingSlot() {
+        streamedUploadCount--;
+    }
+}

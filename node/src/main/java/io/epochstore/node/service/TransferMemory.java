@@ -1,0 +1,59 @@
+package io.epochstore.node.service;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.admission.Priority;
+import io.epochstore.core.message.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of one large transfer. It always has {@link #BASE_BYTES}, with which it can proceed one block at a time. More
+ * only makes it faster, so it takes that if it is free and never waits for it.
+ */
+final class TransferMemory {
+    static final int BLOCK_BYTES = 64 << 10;
+
+    /** An upload fills one block while it spools another. A download holds one, and TLS holds a copy of it. */
+    static final int BASE_BYTES = 2 * BLOCK_BYTES;
+
+    private final MemoryBudget budget;
+    private final long capacityBytes;
+    private final MemoryAccount baseAccount;
+    private final MemoryAccount extraAccount;
+
+    TransferMemory(MemoryBudget budget, long capacityBytes) {
+        this.budget = budget;
+        this.capacityBytes = capacityBytes;
+        baseAccount = budget.openAccount(Priority.INTERACTIVE);
+        extraAccount = budget.openAccount(Priority.BULK);
+    }
+
+    /** Reserves the base, or returns why the transfer cannot start. */
+    @Nullable
+    Failed reserveBase() {
+        return !budget.isOvercommitted() && baseAccount.tryReserve(BASE_BYTES)
+                ? null
+                : new Failed(ErrorCode.OVERLOADED, "this node has too many large transfers in progress; retry");
+    }
+
+    /** Whether memory may go to a client that has not yet shown that it is fast. */
+    boolean isAbundant() {
+        return budget.getUsedBytes() < capacityBytes / 4;
+    }
+
+    /** Sets the bytes beyond the base, and returns whether it could. Half of the budget is left for further transfers' bases. */
+    boolean trySetExtraBytes(long byteCount) {
+        long addedBytes = Math.max(0, byteCount) - extraAccount.getUsedBytes();
+        if (addedBytes <= 0) {
+            extraAccount.release(-addedBytes);
+            return true;
+        }
+        return budget.getUsedBytes() + addedBytes <= capacityBytes / 2 && extraAccount.tryReserve(addedBytes);
+    }
+
+    void close() {
+        extraAccount.close();
+        baseAccount.close();
+    }
+}

@@ -1,0 +1,244 @@
+package io.epochstore.node.service;
+
+import io.epochstore.client.Failed;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives one blob from a client, verifies it and saves it.
+ *
+ * <p>If the digest is known and the client is fast, the content streams to the replicas while it arrives. They get the last
+ * chunk only after the verification. If the client slows down or that write fails, the blob is written again from the
+ * {@link UploadBuffer} once it is complete, so a slow client holds nothing on the replicas.
+ */
+public final class Upload {
+    /** The transport's end of an upload. */
+    public interface Listener {
+        /** Called once, when the upload can take content. Not called if it is refused. */
+        void beginContent();
+
+        /** While the upload is paused, the transport must not call {@link Upload#writeContent}. */
+        void setPaused(boolean isPaused);
+
+        /** Called last. A failure can precede the end of the content. */
+        void handleResult(PutResult result);
+    }
+
+    /** The most bytes in one call of {@link #writeContent}. */
+    public static final int MAX_PIECE_BYTES = TransferMemory.BLOCK_BYTES;
+
+    /** Content that is incomplete after this time leaves the memory. */
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Twice the rate below which the client's write would miss its deadline. */
+    private static final int MIN_STREAMED_BYTES_PER_TICK = 4 * Limits.CHUNK_BYTES;
+
+    private enum State {
+        STARTING,
+        RECEIVING,
+        VERIFYING,
+        SAVING,
+        ENDED
+    }
+
+    private final BlobService service;
+    private final UploadRequest request;
+    private final Listener listener;
+    private final TransferMemory memory;
+    private final UploadBuffer buffer;
+    private State state = State.STARTING;
+    private boolean isPaused;
+    private long startNanos;
+    private long sizeAtLastTick;
+    private EventLoop.Timer timer = () -> {};
+
+    /** The source of the write in progress. */
+    private @Nullable UploadSource source;
+
+    /** The result of a streamed write that needed no content. The client gets it only if its content is right. */
+    private PutResult.@Nullable Saved earlyResult;
+
+    Upload(BlobService service, UploadRequest request, Listener listener) {
+        this.service = service;
+        this.request = request;
+        this.listener = listener;
+        memory = service.createTransferMemory();
+        buffer = new UploadBuffer(
+                service.loop,
+                new SpoolFile(service.loop, service.spool),
+                memory,
+                this::advance,
+                this::handleSpoolFailure);
+    }
+
+    public void start() {
+        Failed refusal = UploadRequest.findSizeExcess(request.expectedSize());
+        if (refusal == null) {
+            refusal = memory.reserveBase();
+        }
+        if (refusal != null) {
+            finish(refusal);
+        } else if (request.expectedSize() > UploadBuffer.MAX_MEMORY_BYTES) {
+            buffer.startSpooling();
+            service.loop.offload(
+                    () -> service.spool.checkSpace(request.expectedSize()),
+                    failure -> failure.ifPresentOrElse(this::finish, this::beginContent));
+        } else {
+            beginContent();
+        }
+    }
+
+    /** Borrows the next bytes, at most {@link #MAX_PIECE_BYTES}. */
+    public void writeContent(Payload content) {
+        if (content.getLength() > MAX_PIECE_BYTES) {
+            throw new IllegalArgumentException("length=%d exceeds %d".formatted(content.getLength(), MAX_PIECE_BYTES));
+        }
+        if (state != State.RECEIVING) {
+            return;
+        }
+        long previousSize = buffer.getSize();
+        Failed overrun = request.findOverrun(previousSize + content.getLength());
+        if (overrun != null) {
+            finish(overrun);
+            return;
+        }
+        buffer.appendContent(content);
+        if (previousSize < Limits.CHUNK_BYTES && buffer.getSize() >= Limits.CHUNK_BYTES) {
+            startStreamingIfFast();
+        }
+        advance();
+    }
+
+    public void endContent() {
+        if (state == State.RECEIVING) {
+            state = State.VERIFYING;
+            timer.cancel();
+            buffer.endContent();
+            advance();
+        }
+    }
+
+    /** Calls the listener no more. A write that has already sent all content may still save the blob. */
+    public void cancel() {
+        if (state != State.ENDED) {
+            releaseResources();
+            abortWrite();
+        }
+    }
+
+    private void beginContent() {
+        if (state == State.STARTING) {
+            state = State.RECEIVING;
+            startNanos = service.loop.readNanos();
+            timer = service.loop.schedule(TICK_NANOS, this::handleTick);
+            listener.beginContent();
+        }
+    }
+
+    private void handleTick() {
+        timer = service.loop.schedule(TICK_NANOS, this::handleTick);
+        if (buffer.getSize() - sizeAtLastTick < MIN_STREAMED_BYTES_PER_TICK) {
+            abortWrite();
+        }
+        sizeAtLastTick = buffer.getSize();
+        if (buffer.getSize() > TransferMemory.BASE_BYTES) {
+            buffer.startSpooling();
+        }
+    }
+
+    private void startStreamingIfFast() {
+        long maxNanos = TICK_NANOS * Limits.CHUNK_BYTES / MIN_STREAMED_BYTES_PER_TICK;
+        Digest digest = request.expectedDigest();
+        if (digest != null
+                && request.epoch() == null
+                && request.expectedSize() > 2 * Limits.CHUNK_BYTES
+                && service.loop.readNanos() - startNanos <= maxNanos
+                && service.tryAcquireStreamingSlot()) {
+            startWrite(digest, request.expectedSize(), service::releaseStreamingSlot);
+        }
+    }
+
+    private void advance() {
+        if (state == State.RECEIVING) {
+            boolean mustPause = buffer.getSize() != request.expectedSize() && !buffer.reserveNextBlock();
+            if (mustPause != isPaused) {
+                isPaused = mustPause;
+                listener.setPaused(mustPause);
+            }
+        } else if (state == State.VERIFYING && buffer.isHashed()) {
+            saveContent(buffer.computeDigest());
+        }
+        if (source != null) {
+            source.serveReads();
+        }
+    }
+
+    private void saveContent(Digest digest) {
+        Failed mismatch = request.findMismatch(digest, buffer.getSize());
+        if (mismatch != null) {
+            finish(mismatch);
+        } else if (earlyResult != null) {
+            finish(earlyResult);
+        } else {
+            state = State.SAVING;
+            if (source == null) {
+                startWrite(digest, buffer.getSize(), () -> {});
+            }
+            if (source != null) {
+                source.permitLastChunk();
+            }
+        }
+    }
+
+    private void startWrite(Digest digest, long size, Runnable onClosed) {
+        var newSource = new UploadSource(buffer, size, onClosed);
+        source = newSource;
+        BlobWrite.startWrite(service, request, digest, newSource, result -> {
+            if (newSource.equals(source)) {
+                handleWriteResult(result);
+            }
+        });
+    }
+
+    private void handleWriteResult(PutResult result) {
+        if (state == State.SAVING) {
+            // The source stays open, since the third copy continues in the background.
+            releaseResources();
+            listener.handleResult(result);
+        } else {
+            abortWrite();
+            earlyResult = result instanceof PutResult.Saved saved ? saved : null;
+        }
+    }
+
+    private void abortWrite() {
+        UploadSource abortedSource = source;
+        source = null;
+        if (abortedSource != null) {
+            abortedSource.abort();
+        }
+    }
+
+    private void finish(PutResult result) {
+        if (state != State.ENDED) {
+            cancel();
+            listener.handleResult(result);
+        }
+    }
+
+    private void handleSpoolFailure(Failed failure) {
+        finish(failure);
+        abortWrite();
+    }
+
+    private void releaseResources() {
+        state = State.ENDED;
+        timer.cancel();
+        buffer.release();
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochstore.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.FileRange;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalReadTransportTest {
+    private static final Endpoint LOCAL_NODE = new Endpoint("node-1", "node", 1);
+    private static final byte[] CONTENT = {1, 2, 3};
+    private static final Request READ = new BlobRequest.ReadInline(1, Digest.compute(CONTENT));
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedLoop replicaLoop = scheduler.createLoop();
+    private final List<Request> remoteRequests = new ArrayList<>();
+    private final List<Object> results = new ArrayList<>();
+    private Payload storedContent = new Payload(CONTENT);
+    private final Transport transport = new LocalReadTransport(
+            scheduler.createLoop(),
+            (_, _, request, _, _) -> remoteRequests.add(request),
+            LOCAL_NODE,
+            new LocalReplica(
+                    replicaLoop,
+                    (_, responder) -> responder.accept(new Response.Content(1, CONTENT.length, storedContent))));
+
+    @Test
+    void bypassesTheNetworkOnlyForReadsOfItsOwnNode() {
+        Request write = new BlobRequest.Put(1, Digest.compute(CONTENT), CONTENT);
+        sendRequest(LOCAL_NODE, READ);
+        sendRequest(LOCAL_NODE, write);
+        sendRequest(new Endpoint("node-1", "replacement", 1), READ);
+
+        assertThat(results).containsExactly(Digest.compute(CONTENT));
+        assertThat(remoteRequests).containsExactly(write, READ);
+    }
+
+    @Test
+    void timesOutOnceIfTheReplicaStalls() {
+        replicaLoop.pause();
+        sendRequest(LOCAL_NODE, READ);
+        replicaLoop.resume();
+        scheduler.runFor(TIMEOUT);
+
+        assertThat(results).containsExactly(ErrorCode.TIMEOUT);
+    }
+
+    @Test
+    void failsReadOfFileRangeThatChangedAfterItsVerification(@TempDir Path directory) throws IOException {
+        Path file = Files.write(directory.resolve("segment"), CONTENT);
+        ByteBuf references = Unpooled.buffer(1);
+        try (FileChannel channel = FileChannel.open(file)) {
+            storedContent =
+                    new Payload(new FileRange(channel, references, 0, CONTENT.length, storedContent.computeChecksum()));
+            sendRequest(LOCAL_NODE, READ);
+            Files.write(file, new byte[CONTENT.length]);
+            sendRequest(LOCAL_NODE, READ);
+        }
+
+        assertThat(results).containsExactly(Digest.compute(CONTENT), ErrorCode.UNAVAILABLE);
+        assertThat(references.release()).isTrue();
+    }
+
+    private void sendRequest(Endpoint target, Request request) {
+        transport.sendRequest(
+                target,
+                Lane.INTERACTIVE,
+                request,
+                TIMEOUT.toNanos(),
+                response -> results.add(
+                        response instanceof Response.Content content
+                                ? Digest.compute(content.payload())
+                                : ((Response.Failure) response).code()));
+        scheduler.runFor(TIMEOUT.multipliedBy(2));
+    }
+}

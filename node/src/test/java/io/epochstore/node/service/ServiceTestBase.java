@@ -1,0 +1,67 @@
+package io.epochstore.node.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.ProtocolClient;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.node.NodeTestBase;
+import io.epochstore.testkit.SimulatedLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A {@link BlobService} in front of real nodes, on simulated time. Every test must return all memory. */
+abstract class ServiceTestBase extends NodeTestBase {
+    static final int MEMORY_BYTES = 48 << 20;
+
+    /** Every request that the service has sent. */
+    final List<Request> sentRequests = new ArrayList<>();
+
+    SimulatedLoop loop;
+    BlobService service;
+
+    @BeforeEach
+    void startService(@TempDir Path spoolDirectory) throws IOException {
+        loop = scheduler.createLoop();
+        Transport transport = network.attach(new Endpoint("gateway", "gateway", 0), loop);
+        Transport recordingTransport = (target, lane, request, timeoutNanos, handler) -> {
+            sentRequests.add(request);
+            transport.sendRequest(target, lane, request, timeoutNanos, handler);
+        };
+        var protocolClient =
+                new ProtocolClient(loop, recordingTransport, new ClientConfig(List.of(getEndpoint(1))), _ -> false);
+        service = new BlobService(loop, protocolClient, SpoolDirectory.open(spoolDirectory), MEMORY_BYTES, true);
+    }
+
+    @AfterEach
+    void checkMemoryIsReleased() {
+        waitUntil(() -> service.getBudget().getUsedBytes() == 0 && service.client.getOperationCount() == 0);
+    }
+
+    byte[] createContent(int size) {
+        byte[] content = new byte[size];
+        scheduler.splitRandom().nextBytes(content);
+        return content;
+    }
+
+    PutResult.Saved saveBlob(byte[] content) {
+        List<PutResult> results = new ArrayList<>();
+        service.writeBlob(new UploadRequest(null, content.length, null), new Payload(content), results::add);
+        waitUntil(() -> !results.isEmpty());
+        assertThat(results.getFirst()).isInstanceOf(PutResult.Saved.class);
+        return (PutResult.Saved) results.getFirst();
+    }
+
+    <T extends Request> List<T> listSentRequests(Class<T> type) {
+        return sentRequests.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+}

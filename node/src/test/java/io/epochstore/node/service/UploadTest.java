@@ -1,0 +1,214 @@
+package io.epochstore.node.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.Failed;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.testkit.NetworkConditions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UploadTest extends ServiceTestBase {
+    private static final int BLOB_BYTES = 6 << 20;
+    private static final Duration FAST_INTERVAL = Duration.ofMillis(1);
+    private static final Duration SLOW_INTERVAL = Duration.ofMillis(250);
+
+    /** Sends one piece in each {@code interval}, up to {@code endOffset}, unless the upload is paused. */
+    private final class TestWriter implements Upload.Listener {
+        private final byte[] content;
+        private final Upload upload;
+        private Duration interval = FAST_INTERVAL;
+        private int offset;
+        private int endOffset;
+        private boolean isPaused;
+        private @Nullable PutResult result;
+
+        TestWriter(UploadRequest request, byte[] content) {
+            this.content = content;
+            endOffset = content.length;
+            upload = service.createUpload(request, this);
+        }
+
+        @Override
+        public void beginContent() {
+            loop.schedule(interval.toNanos(), this::sendPiece);
+        }
+
+        @Override
+        public void setPaused(boolean isNowPaused) {
+            isPaused = isNowPaused;
+        }
+
+        @Override
+        public void handleResult(PutResult newResult) {
+            assertThat(result).isNull();
+            result = newResult;
+        }
+
+        private void sendPiece() {
+            if (!isPaused && offset < endOffset) {
+                // Not a divisor of the block size, so that pieces span blocks.
+                int length = Math.min(Upload.MAX_PIECE_BYTES - 100, endOffset - offset);
+                offset += length;
+                upload.writeContent(new Payload(content).slice(offset - length, length));
+                assertThat(service.getBudget().getUsedBytes()).isLessThan(MEMORY_BYTES);
+            }
+            if (offset == content.length) {
+                upload.endContent();
+            } else {
+                beginContent();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 65_536, 65_537, 1 << 20, (2 << 20) + 1, 8 << 20, (8 << 20) + 1, 20_000_000})
+    void savesContentWithAndWithoutDeclaredDigestAndSize(int size) {
+        assertSaves(startPut(createContent(size)));
+        assertSaves(startUpload(new UploadRequest(null, UploadRequest.UNKNOWN_SIZE, null), createContent(size)));
+    }
+
+    @Test
+    void savesOtherUploadsWhileSlowClientsHoldLittleMemory() {
+        byte[] content = createContent(BLOB_BYTES);
+        List<TestWriter> slowWriters = Stream.generate(
+                        () -> startUpload(new UploadRequest(null, BLOB_BYTES, null), content))
+                .limit(200)
+                .toList();
+        slowWriters.forEach(writer -> writer.interval = SLOW_INTERVAL);
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertSaves(startPut(createContent(100 << 10)));
+        assertSaves(startPut(createContent(BLOB_BYTES)));
+
+        assertThat(slowWriters).allMatch(writer -> writer.offset > 500_000 && writer.result == null);
+        slowWriters.forEach(writer -> writer.upload.cancel());
+    }
+
+    @Test
+    void savesBurstThatExceedsTheBudget() {
+        List<TestWriter> writers = Stream.generate(() -> startPut(createContent(3 << 20)))
+                .limit(24)
+                .toList();
+
+        writers.forEach(this::assertSaves);
+    }
+
+    @Test
+    void streamsFastUploadToReplicasBeforeItEnds() {
+        TestWriter writer = startPut(createContent(BLOB_BYTES));
+        waitUntil(() -> !listSentRequests(StageChunk.class).isEmpty());
+        assertThat(writer.offset).isLessThan(BLOB_BYTES);
+
+        assertSaves(writer);
+        assertThat(listSentRequests(StageChunk.class)).hasSizeLessThanOrEqualTo(3 * BLOB_BYTES / Limits.CHUNK_BYTES);
+    }
+
+    @Test
+    void stopsStreamingWhenClientStallsAndSavesLaterOnNewReplicas() {
+        TestWriter writer = startPut(createContent(BLOB_BYTES));
+        writer.endOffset = BLOB_BYTES / 2;
+        waitUntil(() -> !listSentRequests(StageChunk.class).isEmpty());
+        scheduler.runFor(Duration.ofNanos(2 * Upload.TICK_NANOS));
+        assertThat(service.client.getOperationCount()).isZero();
+        assertThat(service.getBudget().getUsedBytes()).isEqualTo(TransferMemory.BASE_BYTES);
+
+        replaceNode0WithNode3(List.of());
+        stopNode(2);
+        writer.endOffset = BLOB_BYTES;
+
+        assertSaves(writer);
+    }
+
+    @Test
+    void withholdsLastChunkOfWrongContent() {
+        Digest digest = Digest.compute(createContent(BLOB_BYTES));
+
+        assertFails(
+                startUpload(new UploadRequest(digest, BLOB_BYTES, null), createContent(BLOB_BYTES)),
+                ErrorCode.DIGEST_MISMATCH);
+        assertThat(listSentRequests(StageChunk.class))
+                .isNotEmpty()
+                .allMatch(chunk -> chunk.offset() + Limits.CHUNK_BYTES < BLOB_BYTES);
+    }
+
+    @Test
+    void verifiesStreamedContentOfSavedDigest() {
+        byte[] content = createContent(BLOB_BYTES);
+        Digest digest = saveBlob(content).digest();
+
+        assertFails(
+                startUpload(new UploadRequest(digest, BLOB_BYTES, null), createContent(BLOB_BYTES)),
+                ErrorCode.DIGEST_MISMATCH);
+        assertSaves(startPut(content));
+    }
+
+    @Test
+    void refusesContentOfAnotherSize() {
+        assertFails(startUpload(new UploadRequest(null, 99, null), createContent(100)), ErrorCode.INVALID_REQUEST);
+        assertFails(startUpload(new UploadRequest(null, 101, null), createContent(100)), ErrorCode.INVALID_REQUEST);
+        assertFails(
+                startUpload(new UploadRequest(null, Limits.MAX_BLOB_BYTES + 1, null), CONTENT), ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void failsUploadThatCannotBeSpooled() throws IOException {
+        Files.delete(service.spool.path());
+
+        assertFails(
+                startUpload(new UploadRequest(null, UploadRequest.UNKNOWN_SIZE, null), createContent(9 << 20)),
+                ErrorCode.NO_SPACE);
+        assertSaves(startPut(createContent(BLOB_BYTES)));
+    }
+
+    @Test
+    void reportsDuplicateOnlyIfSyncHadNoTimeToSpreadItsOwnCopy() {
+        assertThat(saveBlob(CONTENT).wasAlreadySaved()).isFalse();
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(saveBlob(CONTENT).wasAlreadySaved()).isTrue();
+
+        network.setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(100), Duration.ofMillis(110)));
+        assertThat(saveBlob(CONTENT).wasAlreadySaved()).isFalse();
+    }
+
+    private TestWriter startPut(byte[] content) {
+        return startUpload(new UploadRequest(Digest.compute(content), content.length, null), content);
+    }
+
+    private TestWriter startUpload(UploadRequest request, byte[] content) {
+        var writer = new TestWriter(request, content);
+        writer.upload.start();
+        return writer;
+    }
+
+    private void assertSaves(TestWriter writer) {
+        waitUntil(() -> writer.result != null);
+        Digest digest = Digest.compute(writer.content);
+        assertThat(writer.result)
+                .isInstanceOfSatisfying(
+                        PutResult.Saved.class,
+                        saved -> assertThat(saved.digest()).isEqualTo(digest));
+        assertThat(IntStream.range(0, nodes.size()).filter(nodeId -> holds(nodeId, digest)))
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    private void assertFails(TestWriter writer, ErrorCode expectedCode) {
+        waitUntil(() -> writer.result != null);
+        assertThat(writer.result)
+                .isInstanceOfSatisfying(
+                        Failed.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+    }
+}
