@@ -1,6 +1,7 @@
 package io.epochstore.bench.overload;
 
 import io.epochstore.bench.check.OperationKind;
+import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.bench.load.LoadRecorder;
 import io.epochstore.bench.load.SecondStatistics;
 import io.epochstore.bench.report.LatencySummary;
@@ -39,7 +40,11 @@ record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs, List<Long
         return putGoodputs.stream().mapToLong(Long::longValue).average().orElse(0);
     }
 
+    /** Returns the timeout if over 1% of all operations failed, since the histograms have only the successes. */
     double computeP99Ms(OperationKind kind) {
+        if (100 * countFailedOperations() > seconds.stream().mapToLong(SecondStatistics::getOfferedCount).sum()) {
+            return BlobDriver.computeTimeoutNanos(0) / 1e6;
+        }
         return LatencySummary.summarize(seconds, kind).p99Ms();
     }
 
