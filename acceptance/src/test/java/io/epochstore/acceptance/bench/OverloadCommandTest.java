@@ -51,6 +51,7 @@ class OverloadCommandTest {
                 .extracting(Target::name)
                 .containsAll(UNTIMED_TARGETS);
         assertThat(result.problems()).as(result.formatText()).doesNotContainKey("aborted");
+        assertThat(command.stdout()).doesNotContain("UNAUTHORIZED", "FORBIDDEN", "INVALID_REQUEST", "DIGEST_MISMATCH");
         command.assertExitCode(result.passed() ? 0 : 1);
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.bench.command;
 
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.BenchException;
+import io.epochstore.bench.driver.DriverCredentials;
 import io.epochstore.bench.event.FaultSchedule;
 import io.epochstore.bench.event.Operator;
 import io.epochstore.bench.run.ClusterAccess;
@@ -12,7 +13,6 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.net.security.ClientCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -81,7 +81,7 @@ final class RemoteOptions {
         return new ClusterAccess(
                 seeds,
                 admin,
-                caFile == null ? null : ClientCredentials.load(caFile, token),
+                caFile == null ? null : new DriverCredentials(caFile, token),
                 false,
                 supervisor::abortCommand);
     }

@@ -4,7 +4,6 @@ import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.common.Json;
 import io.epochstore.core.Digest;
 import io.epochstore.net.NettyEventLoop;
-import io.epochstore.net.security.ClientCredentials;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -54,12 +53,12 @@ public final class HttpDriver implements BlobDriver {
     public HttpDriver(
             NettyEventLoop loop,
             Supplier<List<String>> urls,
-            @Nullable ClientCredentials credentials,
+            @Nullable DriverCredentials credentials,
             Duration extraTimeout) {
         this.extraTimeoutNanos = extraTimeout.toNanos();
         this.loop = loop;
         this.gateways = new HttpGateways(loop, urls, credentials);
-        this.authorization = credentials == null ? null : "Bearer " + credentials.getToken();
+        this.authorization = credentials == null ? null : credentials.getAuthorizationHeader();
     }
 
     @Override

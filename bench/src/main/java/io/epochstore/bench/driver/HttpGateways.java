@@ -2,7 +2,6 @@ package io.epochstore.bench.driver;
 
 import io.epochstore.core.Limits;
 import io.epochstore.net.NettyEventLoop;
-import io.epochstore.net.security.ClientCredentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -28,13 +27,13 @@ final class HttpGateways {
 
     private final NettyEventLoop loop;
     private final Supplier<List<String>> urls;
-    private final @Nullable ClientCredentials credentials;
+    private final @Nullable DriverCredentials credentials;
     private final Map<String, Gateway> gatewaysByUrl = new HashMap<>();
     private final List<HttpConnection> connections = new ArrayList<>();
     private List<Gateway> gateways = List.of();
     private boolean isSweepScheduled;
 
-    HttpGateways(NettyEventLoop loop, Supplier<List<String>> urls, @Nullable ClientCredentials credentials) {
+    HttpGateways(NettyEventLoop loop, Supplier<List<String>> urls, @Nullable DriverCredentials credentials) {
         this.loop = loop;
         this.urls = urls;
         this.credentials = credentials;
@@ -131,7 +130,10 @@ final class HttpGateways {
                         protected void initChannel(Channel channel) {
                             if (credentials != null) {
                                 channel.pipeline()
-                                        .addLast(credentials.getSslContext().newHandler(channel.alloc()));
+                                        .addLast(credentials
+                                                .getClientCredentials()
+                                                .getSslContext()
+                                                .newHandler(channel.alloc()));
                             }
                             HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(Limits.CHUNK_BYTES);
                             channel.pipeline().addLast(new HttpClientCodec(config, false, false), connection);

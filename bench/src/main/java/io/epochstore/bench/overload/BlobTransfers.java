@@ -113,9 +113,10 @@ final class BlobTransfers {
         downloadBlob(client, blobs.get(client.loop().getRandom().nextInt(blobs.size())), handler);
     }
 
-    /** Reads every acknowledged blob. */
+    /** Reads every blob that was acknowledged since the last call. No upload may be in progress. */
     void verifySavedBlobs() {
         List<KnownBlob> blobs = List.copyOf(savedBlobs);
+        savedBlobs.clear();
         recorder.addLostCount(blobs.size() - runTransfers(auditClients, AUDIT_CONCURRENCY, blobs, this::downloadBlob));
     }
 

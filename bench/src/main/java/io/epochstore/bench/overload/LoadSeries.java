@@ -42,7 +42,8 @@ record LoadSeries(List<SecondStatistics> seconds, List<Long> goodputs, List<Long
 
     /** Returns the timeout if over 1% of all operations failed, since the histograms have only the successes. */
     double computeP99Ms(OperationKind kind) {
-        if (100 * countFailedOperations() > seconds.stream().mapToLong(SecondStatistics::getOfferedCount).sum()) {
+        if (100 * countFailedOperations()
+                > seconds.stream().mapToLong(SecondStatistics::getOfferedCount).sum()) {
             return BlobDriver.computeTimeoutNanos(0) / 1e6;
         }
         return LatencySummary.summarize(seconds, kind).p99Ms();

@@ -9,7 +9,8 @@ import java.util.List;
 final class UploadsScenario {
     private static final int BLOB_BYTES = 6 << 20;
     private static final int REFERENCE_CLIENT_COUNT = 4;
-    private static final List<Integer> REFERENCE_CLIENT_CONCURRENCIES = List.of(1, 2, 4);
+    private static final int LOW_CLIENT_CONCURRENCY = 4;
+    private static final int HIGH_CLIENT_CONCURRENCY = 16;
 
     /** The burst has this many times the blobs of a reference run. Larger runs would need much more disk space. */
     private static final int BURST_TO_REFERENCE_RATIO = 16;
@@ -32,15 +33,15 @@ final class UploadsScenario {
 
     void runScenario() {
         List<ClientInstance> referenceClients = createClients(REFERENCE_CLIENT_COUNT);
-        measureReferenceRate(referenceClients, 1); // The warm-up.
+        measureReferenceRate(referenceClients, LOW_CLIENT_CONCURRENCY); // The warm-up.
+        double bestRate = measureReferenceRate(referenceClients, LOW_CLIENT_CONCURRENCY);
         int uploadCount = context.options().transferCount();
         Batch burst = uploadBatch(
                 createClients(Math.min(uploadCount, context.options().uploadClientCount())), uploadCount, uploadCount);
-        // After the burst the servers have compiled all of their code, so the reference is not understated.
-        double bestRate = REFERENCE_CLIENT_CONCURRENCIES.stream()
-                .mapToDouble(concurrency -> measureReferenceRate(referenceClients, concurrency))
-                .max()
-                .orElseThrow();
+        // The nodes complete their third copies during these reads, and have then compiled all of their code.
+        transfers.verifySavedBlobs();
+        bestRate = Math.max(bestRate, measureReferenceRate(referenceClients, LOW_CLIENT_CONCURRENCY));
+        bestRate = Math.max(bestRate, measureReferenceRate(referenceClients, HIGH_CLIENT_CONCURRENCY));
 
         ScenarioRecorder recorder = context.recorder();
         double burstRate = burst.computeMegabytesPerSecond();

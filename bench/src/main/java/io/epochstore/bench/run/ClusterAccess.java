@@ -1,11 +1,11 @@
 package io.epochstore.bench.run;
 
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.bench.driver.DriverCredentials;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
-import io.epochstore.net.security.ClientCredentials;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterAccess(
         List<Endpoint> seeds,
         AdminClient admin,
-        @Nullable ClientCredentials credentials,
+        @Nullable DriverCredentials credentials,
         boolean isPartitionable,
         Consumer<Throwable> fatalErrorHandler) {
 
@@ -29,6 +29,7 @@ public record ClusterAccess(
     }
 
     public Transport createTransport(NettyEventLoop loop, @Nullable InetAddress localAddress) {
-        return new NettyTransport(loop, null, credentials, localAddress);
+        return new NettyTransport(
+                loop, null, credentials == null ? null : credentials.getClientCredentials(), localAddress);
     }
 }

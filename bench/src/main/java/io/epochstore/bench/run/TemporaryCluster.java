@@ -1,9 +1,9 @@
 package io.epochstore.bench.run;
 
+import io.epochstore.bench.driver.DriverCredentials;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
-import io.epochstore.net.security.ClientCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +65,8 @@ public final class TemporaryCluster implements AutoCloseable {
         LocalCluster started = getCluster();
         ClusterManifest manifest = started.getManifest();
         String caFile = manifest.caFile();
-        ClientCredentials credentials =
-                caFile == null ? null : ClientCredentials.load(Path.of(caFile), manifest.adminToken());
+        DriverCredentials credentials =
+                caFile == null ? null : new DriverCredentials(Path.of(caFile), manifest.adminToken());
         return new ClusterAccess(
                 manifest.listNodeEndpoints(),
                 started.getAdminClient(),
