@@ -64,10 +64,6 @@ public final class Payload {
         return length;
     }
 
-    public @Nullable FileRange findRange() {
-        return findRangeChecksum() == null ? null : range;
-    }
-
     /** Returns the checksum that must travel with a verified file range, or null for any other payload. */
     public @Nullable Integer findRangeChecksum() {
         return range == null ? null : range.checksum();
@@ -204,9 +200,6 @@ public final class Payload {
             output.writeBytes(buffer, buffer.readerIndex(), buffer.readableBytes());
         }
     }
-
-    /** Does nothing, since every receiver retains what it keeps. */
-    public void moveToHeap() {}
 
     public Payload retain() {
         buffers.forEach(ByteBuf::retain);
