@@ -113,7 +113,11 @@ final class Download {
 
     private void startAttempt(ClusterSource source) {
         ChunkHasher hasher = isHashed() ? new ChunkHasher(context.loop) : null;
-        ChunkSink target = hasher == null ? sink : (content, written) -> writeHashedChunk(hasher, content, written);
+        ChunkSink target = sink;
+        if (hasher != null) {
+            target =
+                    (Payload content, Consumer<@Nullable Failed> written) -> writeHashedChunk(hasher, content, written);
+        }
         new ChunkPipeline(context, source, hasher, target, budget, 1)
                 .start(range.offset(), range.offset() + range.getLength(size), error -> {
                     if (!hasDigestMismatch || !tryOtherReplica(source)) {

@@ -20,6 +20,9 @@ final class ReplicaSelector {
     /** A blob that is not hot leaves its primary replica once that has this many pending reads more than twice another's. */
     private static final long NON_PRIMARY_COST = 8;
 
+    /** The same for a replica in this process. It exceeds the reads that a gateway starts in one iteration of its loop. */
+    private static final long NON_LOCAL_COST = 256;
+
     private ReplicaSelector() {}
 
     /**
@@ -35,14 +38,14 @@ final class ReplicaSelector {
             RandomGenerator random) {
         int localIndex = answers.route.getLocalIndex();
         if (isHot && localIndex < 0) {
-            return findCheapestNode(answers, trafficClass, preferredHolder, random.nextInt(ReplicaSet.SIZE), false);
+            return findCheapestNode(answers, trafficClass, preferredHolder, random.nextInt(ReplicaSet.SIZE), 0);
         }
         return findCheapestNode(
                 answers,
                 trafficClass,
                 preferredHolder,
                 localIndex < 0 ? Route.getPrimaryIndex(digest) : localIndex,
-                true);
+                localIndex < 0 ? NON_PRIMARY_COST : NON_LOCAL_COST);
     }
 
     /** Once a node has said "absent" the read is under way and needs the other answers, so a full window does not stop it. */
@@ -57,7 +60,7 @@ final class ReplicaSelector {
             TrafficClass trafficClass,
             @Nullable Peer preferredHolder,
             int startIndex,
-            boolean startsAtPrimary) {
+            long otherNodeCost) {
         Route route = answers.route;
         int peerCount = route.getPeerCount();
         int bestIndex = -1;
@@ -70,7 +73,7 @@ final class ReplicaSelector {
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
                         + peer.getPendingReadCount()
-                        + (startsAtPrimary && step > 0 ? NON_PRIMARY_COST + peer.getPendingReadCount() : 0);
+                        + (otherNodeCost > 0 && step > 0 ? otherNodeCost + peer.getPendingReadCount() : 0);
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestIndex = index;

@@ -23,12 +23,12 @@ final class RealStoreFixture implements AutoCloseable {
         loop.execute(() -> store.activate(store.getLastIncarnation() + 1, partitionBits));
     }
 
-    /** Runs {@code call} on the loop, and returns what it passes to its callback. */
     /** The caller releases the payload of the result. */
     ReadResult readRange(Digest digest, long offset, int maxLength) {
         return awaitResult(callback -> store.readBlob(digest, offset, maxLength, StoreFixture.retainResult(callback)));
     }
 
+    /** Runs {@code call} on the loop, and returns what it passes to its callback. */
     <T> T awaitResult(Consumer<Consumer<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         loop.execute(() -> call.accept(result::complete));
