@@ -37,7 +37,10 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     /** Closing with unread input would reset the connection, and could discard the error before the client reads it. */
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final RpcServer server;
+    /** A TLS connection that is closed keeps its unsent responses for this long. Netty's default is 3 s. */
+private static final long TLS_CLOSE_TIMEOUT_MILLIS = 50;
+
+private final RpcServer server;
     private final ServerConfig config;
     private final RequestHandler handler;
     private final ConnectionAdmission admission;
@@ -70,7 +73,8 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
         this.config = config;
         this.handler = handler;
         this.sslHandler = sslHandler;
-        admission = new ConnectionAdmission(server.admission, this);
+        if (sslHandler != null) { sslHandler.setCloseNotifyFlushTimeoutMillis(TLS_CLOSE_TIMEOUT_MILLIS); }
+admission = new ConnectionAdmission(server.admission, this);
         lastProgressNanos = loop.readNanos();
     }
 
@@ -134,9 +138,10 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     @Override
     void handleUnparsedBytesChange(int byteCountChange) {
         server.addUnparsedBytes(byteCountChange);
-        // Pausing would not help, since only further input completes a frame.
+        // Pausing would not help, since only further input completes a frame. Not OVERLOADED, since this also fails
+// the requests that have started.
         if (byteCountChange > 0 && server.isPastUnparsedLimit()) {
-            handleProtocolError(new Failure(ErrorCode.OVERLOADED, config.name() + " has too much unparsed input"));
+            handleProtocolError(new Failure(ErrorCode.UNREACHABLE, config.name() + " has too much unparsed input"));
         }
     }
 

@@ -93,7 +93,7 @@ class FrameFormatTest {
                     .filter(RawConnection::hasInput)
                     .findFirst()
                     .orElseThrow();
-            assertFailure(refused.readStatus().failure(), ErrorCode.OVERLOADED, "unparsed");
+            assertFailure(refused.readStatus().failure(), ErrorCode.UNREACHABLE, "unparsed");
         } finally {
             for (RawConnection connection : connections) {
                 connection.close();
