@@ -38,9 +38,9 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A TLS connection that is closed keeps its unsent responses for this long. Netty's default is 3 s. */
-private static final long TLS_CLOSE_TIMEOUT_MILLIS = 50;
+    private static final long TLS_CLOSE_TIMEOUT_MILLIS = 50;
 
-private final RpcServer server;
+    private final RpcServer server;
     private final ServerConfig config;
     private final RequestHandler handler;
     private final ConnectionAdmission admission;
@@ -73,8 +73,10 @@ private final RpcServer server;
         this.config = config;
         this.handler = handler;
         this.sslHandler = sslHandler;
-        if (sslHandler != null) { sslHandler.setCloseNotifyFlushTimeoutMillis(TLS_CLOSE_TIMEOUT_MILLIS); }
-admission = new ConnectionAdmission(server.admission, this);
+        if (sslHandler != null) {
+            sslHandler.setCloseNotifyFlushTimeoutMillis(TLS_CLOSE_TIMEOUT_MILLIS);
+        }
+        admission = new ConnectionAdmission(server.admission, this);
         lastProgressNanos = loop.readNanos();
     }
 
@@ -139,7 +141,7 @@ admission = new ConnectionAdmission(server.admission, this);
     void handleUnparsedBytesChange(int byteCountChange) {
         server.addUnparsedBytes(byteCountChange);
         // Pausing would not help, since only further input completes a frame. Not OVERLOADED, since this also fails
-// the requests that have started.
+        // the requests that have started.
         if (byteCountChange > 0 && server.isPastUnparsedLimit()) {
             handleProtocolError(new Failure(ErrorCode.UNREACHABLE, config.name() + " has too much unparsed input"));
         }

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class TlsAcceptor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TlsAcceptor.class);
 
-    static final int MAX_HANDSHAKE_COUNT = 256;
+    /** Bounds memory. A handshake mostly waits for its client, so a low limit would leave the thread idle. */
+    private static final int MAX_HANDSHAKE_COUNT = 4096;
 
     /** A handshake that takes longer continues without its slot, so that silent clients cannot occupy them all. */
     static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -47,6 +48,7 @@ public final class TlsAcceptor implements AutoCloseable {
     private final EventLoop thread;
     private final Supplier<SslContext> contextSupplier;
     private final BooleanSupplier isOverloaded;
+    private final int maxHandshakeCount;
     private final HandshakeQueue<PendingConnection> queue = new HandshakeQueue<>();
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
     private boolean isBatchScheduled;
@@ -58,6 +60,15 @@ public final class TlsAcceptor implements AutoCloseable {
      * @param isOverloaded while true, only 50 handshakes a second are started
      */
     public TlsAcceptor(String threadName, Supplier<SslContext> contextSupplier, BooleanSupplier isOverloaded) {
+        this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT);
+    }
+
+    TlsAcceptor(
+            String threadName,
+            Supplier<SslContext> contextSupplier,
+            BooleanSupplier isOverloaded,
+            int maxHandshakeCount) {
+        this.maxHandshakeCount = maxHandshakeCount;
         thread = NettyEventLoop.createGroup(threadName, 1).next();
         this.contextSupplier = contextSupplier;
         this.isOverloaded = isOverloaded;
@@ -108,7 +119,7 @@ public final class TlsAcceptor implements AutoCloseable {
             slotHolders.removeFirst();
         }
         boolean isThrottled = isOverloaded.getAsBoolean();
-        int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, MAX_HANDSHAKE_COUNT - slotHolders.size());
+        int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
         if (isThrottled) {
             scheduleBatch(OVERLOADED_INTERVAL_MILLIS);
         } else {

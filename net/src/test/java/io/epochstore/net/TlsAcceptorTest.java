@@ -52,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("FutureReturnValueIgnored")
 @Tag("tls")
 class TlsAcceptorTest {
+    private static final int MAX_HANDSHAKE_COUNT = 20;
     private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority(0);
 
     private final RpcFixture fixture = new RpcFixture();
@@ -100,7 +101,7 @@ class TlsAcceptorTest {
         Request chunk = new BlobRequest.StageChunk(1, RpcFixture.DIGEST, 0, 0, new byte[100_000]);
         List<CompletableFuture<Response>> responses = new ArrayList<>();
 
-        for (int index = 0; index < 2 * TlsAcceptor.MAX_HANDSHAKE_COUNT; index++) {
+        for (int index = 0; index < 500; index++) {
             var client = new NettyTransport(fixture.clientLoop, CLUSTER_ID, peerCredentials);
             responses.add(fixture.sendRequest(client, server, index % 2 == 0 ? PEER_REQUEST : chunk, TIMEOUT));
         }
@@ -112,10 +113,10 @@ class TlsAcceptorTest {
     void limitsTheHandshakesInProgressButNotForeverToSilentClients() throws Exception {
         int port = startAcceptor();
         long startNanos = System.nanoTime();
-        for (int index = 0; index < TlsAcceptor.MAX_HANDSHAKE_COUNT; index++) {
+        for (int index = 0; index < MAX_HANDSHAKE_COUNT; index++) {
             resources.addResource(new Socket(HOST, port)).getOutputStream().write(0x16);
         }
-        waitUntil(() -> startedCount.get() == TlsAcceptor.MAX_HANDSHAKE_COUNT);
+        waitUntil(() -> startedCount.get() == MAX_HANDSHAKE_COUNT);
 
         connectTls(port);
 
@@ -173,7 +174,8 @@ class TlsAcceptorTest {
                     startedCount.incrementAndGet();
                     return serverCredentials.getRpcContext();
                 },
-                () -> false));
+                () -> false,
+                MAX_HANDSHAKE_COUNT));
         Consumer<Channel> onEstablished = channel -> channel.pipeline().addLast(new InputHolder(_ -> {
             serverSessions.add(channel.pipeline().get(SslHandler.class).engine().getSession());
             channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1])).addListener(_ -> channel.close());
