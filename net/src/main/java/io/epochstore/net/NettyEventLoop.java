@@ -123,7 +123,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      * streams of one upload never share one. May be called from any thread.
      */
     io.netty.channel.EventLoop selectSocketThread(Lane lane) {
-        if (lane == Lane.INTERACTIVE || !hasSocketThreads) {
+        if (lane == Lane.INTERACTIVE || lane == Lane.CONTROL || !hasSocketThreads) {
             return nettyLoop;
         }
         return getSocketThreads()

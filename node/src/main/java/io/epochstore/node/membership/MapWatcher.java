@@ -91,7 +91,11 @@ public final class MapWatcher {
         long afterEpoch = context.view().getMapEpoch();
         context.transport()
                 .sendRequest(
-                        target, Lane.BULK, new GetMap(afterEpoch, POLL_WAIT_MILLIS), POLL_TIMEOUT_NANOS, response -> {
+                        target,
+                        Lane.CONTROL,
+                        new GetMap(afterEpoch, POLL_WAIT_MILLIS),
+                        POLL_TIMEOUT_NANOS,
+                        response -> {
                             if (response instanceof MapUpdate update) {
                                 context.view().adoptUpdate(update);
                             }
@@ -123,7 +127,7 @@ public final class MapWatcher {
                 .schedule(
                         context.view().findMap() == null ? FETCH_TIMEOUT_NANOS : FETCH_INTERVAL_NANOS,
                         () -> fetchMap(attempt + 1));
-        context.transport().sendRequest(pickSource(attempt), Lane.BULK, request, FETCH_TIMEOUT_NANOS, response -> {
+        context.transport().sendRequest(pickSource(attempt), Lane.CONTROL, request, FETCH_TIMEOUT_NANOS, response -> {
             if (response instanceof MapUpdate update) {
                 context.view().adoptUpdate(update);
             }
