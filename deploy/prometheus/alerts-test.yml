@@ -217,3 +217,40 @@ tests:
             exp_annotations:
               summary: More than 1% of the HTTP requests fail.
               action: Run epochstore status. 503 means no quorum or too few replicas, and 507 no space.
+
+  - name: an approaching expiry warns and then becomes critical
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_cluster_certificate_remaining_seconds{instance="a"}', values: 9000000 5000000 1000000}
+      - {series: 'epochstore_cluster_certificate_remaining_seconds{instance="b"}', values: 9000000x2}
+    alert_rule_test:
+      - {alertname: EpochstoreCertificateExpiring, eval_time: 0m, exp_alerts: []}
+      - {alertname: EpochstoreCertificateNearlyExpired, eval_time: 1m, exp_alerts: []}
+      - alertname: EpochstoreCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A certificate or the CA expires within 60 days.
+              action: Run epochstore status, which names the processes and the remedy.
+      - alertname: EpochstoreCertificateNearlyExpired
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A certificate or the CA expires within 14 days.
+              action: Run epochstore status, which names the processes and the remedy.
+
+  - name: a rotation step is quiet and a missed machine fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_cluster_check{instance="a",code="CREDENTIALS_DIFFER",severity="WARNING"}', values: 1x40}
+    alert_rule_test:
+      - {alertname: EpochstoreCredentialsInconsistent, eval_time: 20m, exp_alerts: []}
+      - alertname: EpochstoreCredentialsInconsistent
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, code: CREDENTIALS_DIFFER}
+            exp_annotations:
+              summary: The health check CREDENTIALS_DIFFER fails.
+              action: Copy each machine's credentials directory to it again.

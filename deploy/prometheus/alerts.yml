@@ -75,6 +75,30 @@ groups:
           summary: The cluster is more than 85% full.
           action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
 
+  - name: epochstore-credentials
+    rules:
+      - alert: EpochstoreCertificateExpiring
+        expr: min(epochstore_cluster_certificate_remaining_seconds) < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate or the CA expires within 60 days.
+          action: Run epochstore status, which names the processes and the remedy.
+
+      - alert: EpochstoreCertificateNearlyExpired
+        expr: min(epochstore_cluster_certificate_remaining_seconds) < 14 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate or the CA expires within 14 days.
+          action: Run epochstore status, which names the processes and the remedy.
+
+      - alert: EpochstoreCredentialsInconsistent
+        expr: max by (code) (epochstore_cluster_check{code=~"CREDENTIALS_.*"})
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The health check {{ $labels.code }} fails.
+          action: Copy each machine's credentials directory to it again.
+
   - name: epochstore-node
     rules:
       - alert: EpochstoreDiskUnhealthy

@@ -1,0 +1,93 @@
+package io.epochstore.acceptance.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.acceptance.fixture.CommandResult;
+import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.net.security.Credentials;
+import io.epochstore.net.security.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code credentials} commands, without a cluster. */
+class CredentialsCommandTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesACertificateThatCoversAnotherMachine() {
+        runCommand("create", "--host=*.store.example.com").assertSuccess();
+        runCommand("issue", "--ledger=ledger-1", "--host=ledger-1.example.com").assertSuccess();
+        runCommand("issue", "--host=store-1.example.com").assertSuccess();
+        runCommand("issue", "--host=store-17.example.com").assertSuccess();
+
+        runCommand("issue", "--host=store.example.com").assertFailure(2, "overlap", "store-1");
+        runCommand("issue", "--host=a.example.com", "--node=ledger-1").assertFailure(2, "overlap", "ledger member");
+        runCommand("issue", "--host=a.example.com,*.EXAMPLE.com").assertFailure(2, "admin token");
+        runCommand("issue", "--ledger=ledger-2", "--host=ledger-2.store.example.com")
+                .assertFailure(2, "admin token");
+        runCommand("issue", "--host=127.0.0.1").assertFailure(2, "--node");
+        runCommand("revoke", "../server").assertFailure(2, "invalid machine");
+        runCommand("revoke", "store-1.example.com", "unknown").assertFailure(2, "unknown");
+
+        assertThat(runCommand("list", "--json").parseJson().findValuesAsString("name"))
+                .containsExactly("ca.pem", "ledger-1", "store-1.example.com", "store-17.example.com");
+    }
+
+    @Test
+    void rotationStepsCanBeRepeatedButNotSkipped() throws IOException {
+        runCommand("create").assertSuccess();
+        for (String secret : List.of("ca", "gossip-key")) {
+            runCommand("activate", secret).assertFailure(1, "credentials rotate");
+            runCommand("rotate", secret).assertSuccess();
+            runCommand("rotate", secret).assertSuccess();
+            runCommand("revoke-old", secret).assertFailure(1, "credentials activate");
+            runCommand("activate", secret).assertSuccess();
+        }
+        Path keyFile = directory.resolve("server").resolve(Credentials.DATAGRAM_KEY_FILE);
+        List<String> keys = Files.readAllLines(keyFile);
+        runCommand("activate", "gossip-key").assertSuccess();
+
+        assertThat(Files.readAllLines(keyFile)).hasSize(2).isEqualTo(keys);
+        assertThat(new CredentialsDirectory(directory).listAuthorities()).hasSize(2);
+    }
+
+    @Test
+    void convertsADirectoryOfVersion1() throws IOException {
+        runCommand("create").assertSuccess();
+        var secrets = new CredentialsDirectory(directory);
+        String adminToken = secrets.readToken(Role.ADMIN);
+        String authority = Files.readString(secrets.getCaFile());
+        Path tokenFile = Files.writeString(
+                directory.resolve("server/tokens"),
+                "\uFEFFadmin %s\r\n\r\n# write disabled\r\nREAD own-token".formatted(adminToken));
+        Path sharedKeyFile = Files.writeString(tokenFile.resolveSibling(Credentials.PRIVATE_KEY_FILE), "");
+        Files.delete(tokenFile.resolveSibling(Credentials.REVOCATION_FILE));
+        Files.delete(directory.resolve("hosts"));
+        runCommand("rotate", "read").assertFailure(2, "epochstore credentials convert");
+        runCommand("issue", "--host=store-1").assertFailure(2, "epochstore credentials convert");
+
+        runCommand("convert").assertSuccess();
+        runCommand("convert", "--ledger=ledger-1=ledger-1.example.com:7400").assertSuccess();
+
+        assertThat(secrets.getCaFile()).hasContent(authority);
+        assertThat(tokenFile).content().doesNotContain(adminToken, "own-token", "disabled");
+        assertThat(sharedKeyFile).doesNotExist();
+        try (Credentials member = Credentials.load(secrets.getMachineDirectory("ledger-1"), "ledger-1", true)) {
+            assertThat(member.getAuthorizer().getRoles(adminToken)).contains(Role.ADMIN);
+            assertThat(member.getAuthorizer().getRoles("own-token")).containsExactly(Role.READ);
+        }
+    }
+
+    private CommandResult runCommand(String command, String... arguments) {
+        List<Object> words = new ArrayList<>(List.of("credentials", command, directory));
+        words.addAll(List.of(arguments));
+        return Commands.runCli(words.toArray());
+    }
+}
