@@ -47,11 +47,13 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("tls")
 class SecurityTest {
     private static final Request PUT = new Put(1, DIGEST, new byte[Limits.CHUNK_BYTES]);
     private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority(0);
