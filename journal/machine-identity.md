@@ -30,6 +30,9 @@ These were compared by reasoning; only the chosen ones were built.
 A replaced connection with a pending request left the transport's map, and then also its list of active connections, so nothing
 closed it. Found by reading; it now stays active until it has closed.
 
+The first revocation test expected the node to become `DOWN`, and timed out: it still had the gossip key, so no peer suspected
+it. The test now follows the whole procedure, which also shows that the old key is refused.
+
 ## Result
 
 `RotationTest` renews all certificates and replaces the CA and the gossip key on 4 nodes and 3 members, and pauses each step with

@@ -45,6 +45,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The documented procedures, under load. As in production, the commands change a copy that reaches the machines later. */
 class RotationTest {
+    private static final List<String> ROTATION_STEPS = List.of("rotate", "activate", "revoke-old");
     private static final List<String> GATEWAY_NAMES = List.of("node-1", "node-2", "node-3");
     private static final List<String> FIRST_UPDATED_NAMES = List.of("ledger-1", "node-1", "node-2");
 
@@ -96,24 +97,12 @@ class RotationTest {
                 TIMEOUT,
                 () -> listCheckedNames("CERTIFICATE_EXPIRING").isEmpty());
 
-        for (String step : List.of("rotate", "activate", "revoke-old")) {
+        for (String step : ROTATION_STEPS) {
             runCommand(step, "ca");
             runCommand(step, "gossip-key");
-            for (String name : FIRST_UPDATED_NAMES) {
-                updateMachine(name);
-            }
-            Polling.waitUntil(
-                    "two groups of machines",
-                    TIMEOUT,
-                    () -> listCheckedNames("CREDENTIALS_DIFFER").size() >= FIRST_UPDATED_NAMES.size());
-            waitForTraffic();
-            updateAllMachines();
+            updateMachinesInTwoGroups();
             PrivateFiles.copyIfChanged(
                     secrets.getCaFile(), cluster.getCredentials().getCaFile());
-            Polling.waitUntil(
-                    "equal credentials",
-                    TIMEOUT,
-                    () -> listCheckedNames("CREDENTIALS_DIFFER").isEmpty());
         }
 
         Polling.waitUntil(
@@ -137,6 +126,16 @@ class RotationTest {
 
         Polling.waitUntil(
                 "the revocation", TIMEOUT, () -> revokedCaller.get().toString().contains("revoked"));
+        Polling.waitUntil(
+                "the end of its heartbeats",
+                TIMEOUT,
+                () -> listCheckedNames("NODE_SILENT").contains("node-4"));
+
+        // Its peers suspect it only once they refuse its gossip key.
+        for (String step : ROTATION_STEPS) {
+            runCommand(step, "gossip-key");
+            updateMachinesInTwoGroups();
+        }
         AdminClient admin = fixture.getAdminClient();
         admin.waitUntil(
                 "node-4 to be DOWN",
@@ -233,6 +232,22 @@ class RotationTest {
     private List<String> readGossipKeys() throws IOException {
         return Files.readAllLines(
                 cluster.getCredentials().getMachineDirectory("node-3").resolve(Credentials.DATAGRAM_KEY_FILE));
+    }
+
+    private void updateMachinesInTwoGroups() throws IOException {
+        for (String name : FIRST_UPDATED_NAMES) {
+            updateMachine(name);
+        }
+        Polling.waitUntil(
+                "two groups of machines",
+                TIMEOUT,
+                () -> listCheckedNames("CREDENTIALS_DIFFER").size() >= FIRST_UPDATED_NAMES.size());
+        waitForTraffic();
+        updateAllMachines();
+        Polling.waitUntil(
+                "equal credentials",
+                TIMEOUT,
+                () -> listCheckedNames("CREDENTIALS_DIFFER").isEmpty());
     }
 
     private void updateAllMachines() throws IOException {

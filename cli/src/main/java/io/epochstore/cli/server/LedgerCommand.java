@@ -7,6 +7,7 @@ import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
 import io.epochstore.ledger.raft.DivergenceMarker;
+import io.epochstore.net.HostResolver;
 import io.epochstore.node.membership.StopCause;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ public final class LedgerCommand extends ProcessCommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        HostResolver.configureJvmCache();
         LedgerSettings settings = config.loadLedgerSettings();
         LedgerConfig member = settings.toConfig();
         return runServers(

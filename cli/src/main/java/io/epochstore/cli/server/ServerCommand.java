@@ -3,6 +3,7 @@ package io.epochstore.cli.server;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.common.RetirementMarker;
+import io.epochstore.net.HostResolver;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.process.NodeProcess;
@@ -36,6 +37,7 @@ public final class ServerCommand extends ProcessCommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        HostResolver.configureJvmCache();
         List<NodeSettings> settings = config.loadSettings(NodeSettings::new);
         Supplier<Map<String, Callable<Server>>> reloader = () -> createStarters(config.loadSettings(NodeSettings::new));
         return runServers(settings, new Supervisor(createStarters(settings), config.file == null ? null : reloader));
