@@ -15,6 +15,9 @@ final class RandomRun {
     /** The status audit costs as much simulated time as the faults do. */
     private static final double STATUS_AUDIT_PROBABILITY = 0.2;
 
+    /** With this budget transfers wait, and bursts of small requests are shed. */
+    private static final int SMALL_SERVER_MEMORY_BYTES = 1 << 20;
+
     private RandomRun() {}
 
     static void runSeed(Environment environment) {
@@ -22,6 +25,9 @@ final class RandomRun {
         environment.countPath("mode." + mode);
         environment.trace(() -> "mode=" + mode);
         environment.network.setEncodingEnabled(environment.drawChance(0.1));
+        if (environment.drawChance(0.1)) {
+            environment.network.setServerMemoryBytes(SMALL_SERVER_MEMORY_BYTES);
+        }
         Simulation simulation =
                 new Simulation(environment, ClusterShape.drawShape(environment, mode.getMinNodeCount()));
         Cluster cluster = simulation.cluster;

@@ -132,7 +132,12 @@ public final class SavedBlobs implements ClusterListener {
         }
         ClusterMap map = transition.state().map();
         for (NodeInfo node : map.nodes()) {
-            nodeFaults.updateNode(Objects.requireNonNullElse(oldState.map().findNode(node.id()), node), node);
+            NodeInfo old = Objects.requireNonNullElse(oldState.map().findNode(node.id()), node);
+            nodeFaults.updateNode(old, node);
+            if (!node.endpoint().equals(old.endpoint())) {
+                // The registration of a second process can be committed after that process has ended.
+                observeCopyFault(node.name(), _ -> true, CopyFault.UNDETECTED_LOSS);
+            }
         }
         if (command instanceof Command.RegisterNodes registrations) {
             registrations
