@@ -54,7 +54,7 @@ final class ClientConnection extends FramedConnection {
     private final PendingRequests pendingRequests = new PendingRequests();
     private final Handshake.Hello hello;
     private final ReconnectBackoff backoff;
-    private final Runnable loopCloseListener = () -> close(ErrorCode.UNREACHABLE, "the event loop is closed");
+    private final Runnable loopCloseListener = this::handleLoopClose;
 
     /** One for each older version that this process supports. Empty once the server has selected a version. */
     private final List<FallbackQueue> fallbackQueues = new ArrayList<>();
@@ -282,6 +282,10 @@ final class ClientConnection extends FramedConnection {
         }
     }
 
+    private void handleLoopClose() {
+        close(ErrorCode.UNREACHABLE, "the event loop is closed");
+    }
+
     private void resolveTarget(Consumer<@Nullable InetAddress> callback) {
         InetAddress knownAddress = loop.getResolver()
                 .findAddress(
@@ -364,7 +368,7 @@ final class ClientConnection extends FramedConnection {
         if (address == null) {
             close(ErrorCode.UNREACHABLE, "cannot resolve the host name");
         } else if (loop.getNettyLoop().isShuttingDown()) {
-            loopCloseListener.run();
+            handleLoopClose();
         }
         if (isClosed()) {
             return;

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Waits for the first bytes of an accepted connection, and moves it to the thread of the lane that its hello names. */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
 final class LaneRouter {
     private final Channel channel;
     private final NettyEventLoop loop;

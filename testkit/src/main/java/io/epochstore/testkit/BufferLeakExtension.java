@@ -39,8 +39,11 @@ public final class BufferLeakExtension implements BeforeAllCallback, AfterAllCal
     private static void collectGarbage() throws InterruptedException {
         var queue = new ReferenceQueue<Object>();
         var sentinel = new WeakReference<>(new Object(), queue);
-        System.gc();
-        queue.remove(COLLECTION_TIMEOUT_MILLIS);
-        Reference.reachabilityFence(sentinel);
+        try {
+            System.gc();
+            queue.remove(COLLECTION_TIMEOUT_MILLIS);
+        } finally {
+            Reference.reachabilityFence(sentinel);
+        }
     }
 }
