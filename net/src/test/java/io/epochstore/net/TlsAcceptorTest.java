@@ -114,7 +114,10 @@ class TlsAcceptorTest {
         int port = startAcceptor();
         long startNanos = System.nanoTime();
         for (int index = 0; index < MAX_HANDSHAKE_COUNT; index++) {
-            resources.addResource(new Socket(HOST, port)).getOutputStream().write(0x16);
+            resources
+                    .addResource(new Socket(InetAddress.ofLiteral(HOST), port))
+                    .getOutputStream()
+                    .write(0x16);
         }
         waitUntil(() -> startedCount.get() == MAX_HANDSHAKE_COUNT);
 
@@ -182,8 +185,9 @@ class TlsAcceptorTest {
         }));
         ServerBootstrap bootstrap = ServerSockets.createBootstrap(
                 fixture.serverLoop.getNettyLoop(), channel -> acceptor.acceptChannel(channel, onEstablished));
-        return ((InetSocketAddress) ServerSockets.bindChannel(bootstrap, new InetSocketAddress(HOST, 0))
-                        .localAddress())
+        return ((InetSocketAddress)
+                        ServerSockets.bindChannel(bootstrap, new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
+                                .localAddress())
                 .getPort();
     }
 
