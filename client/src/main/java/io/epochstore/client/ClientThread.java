@@ -71,7 +71,9 @@ final class ClientThread {
             failureHandlers.add(onFailure);
             eventLoop.execute(() -> {
                 try {
-                    operation.accept(loop, callback);
+                    if (failureHandlers.contains(onFailure)) {
+                        operation.accept(loop, callback);
+                    }
                 } catch (RuntimeException e) {
                     // Such as a null argument, which concerns no other operation.
                     failOperation(onFailure, e);

@@ -75,8 +75,8 @@ final class Download {
         if (size > Limits.MAX_INLINE_BYTES) {
             ClusterSource source = createSource(Objects.requireNonNull(holder), chooseFirstCheck());
             source.lendFirstChunk(content, () -> awaitCapacity(source));
-        } else if (length == 0) {
-            finish(null);
+        } else if (length == 0 || context.abortError != null) {
+            finish(context.abortError);
         } else {
             sink.writeChunk(content.slice((int) range.offset(), (int) length), this::finish);
         }

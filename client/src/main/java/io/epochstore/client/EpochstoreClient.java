@@ -53,7 +53,26 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Saves a regular file of any size, in bounded memory. */
     public PutResult.Saved put(Path file) {
-        return pool.awaitResult(() -> submitFile(file));
+        try {
+            // A pipe or device reports size 0, and would be saved as the empty blob.
+            if (Files.exists(file) && !Files.isRegularFile(file)) {
+                throw new IOException("not a regular file");
+            }
+            FileChannel channel = FileChannel.open(file);
+            try {
+                long size = channel.size();
+                // After a success the source closes the channel, once the third copy is sent.
+                return pool.awaitResult(() -> submitOperation(
+                        (loop, callback) ->
+                                loop.client().put(new FileSource(loop.eventLoop(), channel, size), callback),
+                        EpochstoreClient::requireSaved));
+            } catch (IOException | RuntimeException e) {
+                channel.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read file=%s: %s".formatted(file, e), e);
+        }
     }
 
     public CompletableFuture<PutResult.Saved> putAsync(Path file) {
@@ -182,28 +201,6 @@ public final class EpochstoreClient implements AutoCloseable {
         channel.position(offset);
         for (long writtenBytes = 0; writtenBytes < content.getLength(); ) {
             writtenBytes += channel.write(parts);
-        }
-    }
-
-    private CompletableFuture<PutResult.Saved> submitFile(Path file) {
-        try {
-            // A pipe or device reports size 0, and would be saved as the empty blob.
-            if (Files.exists(file) && !Files.isRegularFile(file)) {
-                throw new IOException("not a regular file");
-            }
-            FileChannel channel = FileChannel.open(file);
-            try {
-                long size = channel.size();
-                return pool.submitOperation(
-                        (loop, callback) ->
-                                loop.client().put(new FileSource(loop.eventLoop(), channel, size), callback),
-                        EpochstoreClient::requireSaved);
-            } catch (IOException | OperationFailedException e) {
-                channel.close();
-                throw e;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read file=%s: %s".formatted(file, e), e);
         }
     }
 

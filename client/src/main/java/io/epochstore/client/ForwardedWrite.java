@@ -63,9 +63,13 @@ final class ForwardedWrite extends ClientOperation {
         advance();
     }
 
-    /** Once the attempt has begun, the timeouts of its requests end it. */
+    /** Once the attempt has begun, the timeouts of its requests end it, or else a queue of uploads that does not move. */
     @Override
     long getDeadlineNanos() {
+        StagedUpload upload = sequence.findUpload();
+        if (upload != null && upload.isQueued()) {
+            return super.getDeadlineNanos() + Math.max(0, upload.getLastProgressNanos() - startNanos);
+        }
         return forwarder == null ? super.getDeadlineNanos() : context.loop.readNanos() + context.timeoutNanos;
     }
 

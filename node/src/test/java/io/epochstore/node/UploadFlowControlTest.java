@@ -9,6 +9,7 @@ import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.AbortUpload;
 import io.epochstore.core.message.BlobRequest.OpenUpload;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -156,6 +157,21 @@ class UploadFlowControlTest extends NodeTestBase {
 
         assertThat(results).hasOnlyElementsOfType(PutResult.Saved.class);
         assertThat(forwardingClient.getCounters()).containsEntry("write_retries", 0L);
+    }
+
+    @Test
+    void queuedUploadsLeaveAPausedForwarderTogether() {
+        ProtocolClient forwardingClient = createClient(true);
+        forwardingClient.adoptMap(nodes.getFirst().findMap());
+        network.setMessageFilter((_, _, message) ->
+                message instanceof BlobRequest.Forward forward && forward.write() instanceof OpenUpload);
+
+        for (int index = 0; index < 100; index++) {
+            forwardingClient.put(BLOB_DIGEST, BLOB, results::add);
+        }
+        scheduler.runFor(Duration.ofSeconds(7));
+
+        assertThat(results).hasSize(100).hasOnlyElementsOfType(PutResult.Saved.class);
     }
 
     private ProtocolClient createClient(boolean forwardsWrites) {

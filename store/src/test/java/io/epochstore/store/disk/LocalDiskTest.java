@@ -2,6 +2,7 @@ package io.epochstore.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.FileNames;
@@ -184,5 +185,16 @@ final class LocalDiskTest {
 
             assertThat(directPool.getMemoryUsed() - startBytes).isLessThan(8 << 20);
         }
+    }
+
+    @Test
+    void closesTheFilesThatAnAbandonedStoreLeftOpen() throws IOException {
+        assumeTrue(LibC.isSupported());
+        DiskFile file;
+        try (LocalDisk disk = LocalDisk.open(directory)) {
+            file = disk.openOrCreateFile("abandoned");
+        }
+
+        assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
     }
 }
