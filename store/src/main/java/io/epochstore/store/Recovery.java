@@ -58,6 +58,9 @@ final class Recovery {
     /** A record with a lower sequence was durable, and so may have been acknowledged. */
     private final long durableSequenceLimit;
 
+    /** Whether a segment has unread pages, and no later one has had a summary. */
+    private boolean hasUnreadTail;
+
     Recovery(Disk disk, StoreOptions options, Identity identity, @Nullable Checkpoint checkpoint) throws IOException {
         this.disk = disk;
         format = new RecordFormat(identity.secret());
@@ -92,12 +95,11 @@ final class Recovery {
             builder.reportUnattributedLoss("data directory %s has no intact checkpoint".formatted(disk));
         }
         for (int segmentId : segmentIds) {
-            Segment segment = segments.addSegment(segmentId);
-            recoverSegment(segment);
-            if (segment.hasUnreadPages && segmentId == segmentIds.getLast()) {
-                // After a power loss, nothing else has a trace of the last segment's newest records.
-                builder.reportUnattributedLoss("segment=%d has unreadable pages".formatted(segmentId));
-            }
+            recoverSegment(segments.addSegment(segmentId));
+        }
+        if (hasUnreadTail) {
+            // After a power loss, nothing else has a trace of the newest records.
+            builder.reportUnattributedLoss("a segment after the last summary has unreadable pages");
         }
         disk.syncDirectory();
 
@@ -122,6 +124,7 @@ final class Recovery {
     private void recoverSegment(Segment segment) throws IOException {
         // Only the checkpoint says which summarized records were released, and so may have been punched out.
         SegmentSummary summary = hasCheckpoint ? SegmentSummary.load(disk, segment.id) : null;
+        hasUnreadTail &= summary == null;
         try (DiskFile file = disk.openFile(FileNames.formatSegment(segment.id))) {
             if (summary == null) {
                 summary = scanSegment(segment, file);
@@ -162,8 +165,9 @@ final class Recovery {
         if (!scan.isComplete()) {
             LOG.warn("segment={} has unreadable pages, and is kept whole until a start can read them", segment.id);
             segment.hasUnreadPages = true;
+            hasUnreadTail = true;
             builder.reserveSequences(file.getSize() / RecordFormat.HEADER_BYTES);
-        } else if (scan.corruptCopies().isEmpty()) {
+        } else if (scan.corruptCopies().isEmpty() && !hasUnreadTail) {
             scan.summary().save(disk);
         } else {
             // A summary would hide the failures. The cleanup writes it once a checkpoint has recorded them.

@@ -150,6 +150,21 @@ final class ReadFaultTest {
     }
 
     @Test
+    void reportsUnreadableRecentRecordBeforeTheLastSegment() throws IOException {
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.disk.failReadsOfBlob(blob.digest(), blob.content());
+        // A power loss just after a new segment has begun leaves these files.
+        fixture.disk.deleteFile(FileNames.COMMIT_RANGE);
+        fixture.disk.openOrCreateFile(FileNames.formatSegment(2)).close();
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            fixture.reopen();
+            fixture.runForSeconds(5);
+            assertThat(fixture.store.listLostPartitions()).contains(blob.getPartition());
+        }
+    }
+
+    @Test
     void startsWithUnopenableSealedSegmentAndKeepsIt() {
         List<TestBlob> blobs = fixture.storeBlobs(30, 100);
         fixture.runForSeconds(2);
