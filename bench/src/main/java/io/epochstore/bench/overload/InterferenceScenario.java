@@ -4,7 +4,10 @@ import io.epochstore.bench.blob.KnownBlob;
 import io.epochstore.bench.check.OperationKind;
 import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.micro.CpuStopwatch;
+import io.epochstore.bench.run.CpuAffinity;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +31,12 @@ final class InterferenceScenario {
     private final List<LoadSeries> baselines = new ArrayList<>();
     private final Map<String, LoadSeries> seriesByPeriod = new LinkedHashMap<>();
 
-    InterferenceScenario(ScenarioContext context) {
+    InterferenceScenario(ScenarioContext context) throws IOException, InterruptedException {
         this.context = context;
         options = context.options();
         factory = context.clients();
         requests = new SmallRequests(context, SMALL_CLIENT_COUNT);
+        reserveCpu(requests.getClients());
     }
 
     /** Half of the slow clients read, and half write. At the end they finish at full speed, so that all are checked. */
@@ -73,6 +77,18 @@ final class InterferenceScenario {
                 "download", clients, (client, handler) -> transfers.downloadRandomBlob(client, blobs, handler));
         measureBulkPeriod("upload", clients, transfers::uploadNewBlob);
         finishScenario(transfers);
+    }
+
+    /** Otherwise their latency includes waits for the generator's other threads. {@link ScenarioRun} undoes this. */
+    private static void reserveCpu(List<ClientInstance> clients) throws IOException, InterruptedException {
+        BitSet otherCpus = CpuAffinity.readAllowedCpus();
+        if (otherCpus.cardinality() > 1) {
+            BitSet reservedCpus = new BitSet();
+            reservedCpus.set(otherCpus.length() - 1);
+            otherCpus.andNot(reservedCpus);
+            CpuAffinity.confineProcess(otherCpus);
+            clients.forEach(client -> client.loop().execute(() -> CpuAffinity.confineThread(0, reservedCpus)));
+        }
     }
 
     private void measureBulkPeriod(

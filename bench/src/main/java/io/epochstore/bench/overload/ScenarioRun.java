@@ -1,10 +1,13 @@
 package io.epochstore.bench.overload;
 
 import io.epochstore.bench.BenchException;
+import io.epochstore.bench.run.CpuAffinity;
 import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.run.ServerMonitor;
 import io.epochstore.bench.run.TemporaryCluster;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +34,8 @@ public final class ScenarioRun {
             TemporaryCluster cluster,
             Consumer<String> log,
             Consumer<Throwable> fatalErrorHandler)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
+        BitSet generatorCpus = CpuAffinity.readAllowedCpus();
         ScenarioRecorder recorder = new ScenarioRecorder();
         ServerMonitor monitor = cluster.getMonitor();
         try (ClientFactory clients = new ClientFactory(cluster, protocol, fatalErrorHandler)) {
@@ -39,6 +43,8 @@ public final class ScenarioRun {
                     scenario,
                     new ScenarioContext(options, protocol, cluster.getCluster(), monitor, clients, recorder, log));
             recorder.addTarget(Target.requireAtMost("incomplete_ops", (double) clients.getPendingCount(), 0));
+        } finally {
+            CpuAffinity.confineProcess(generatorCpus);
         }
         recorder.addTarget(
                 Target.requireAtMost("node_peak_rss_mib", monitor.readPeakNodeRssBytes() / 0x1p20, MAX_NODE_RSS_MIB));

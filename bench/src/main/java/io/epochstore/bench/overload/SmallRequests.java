@@ -58,6 +58,10 @@ final class SmallRequests {
         blobs.writePreload();
     }
 
+    List<ClientInstance> getClients() {
+        return load.instances();
+    }
+
     static Phase createPhase(double seconds, double opsPerSecond) {
         return new Phase(seconds, opsPerSecond, PUT_FRACTION, 1 - PUT_FRACTION, 1, 0, UNIFORM_READS);
     }

@@ -1,7 +1,11 @@
 package io.epochstore.bench.run;
 
 import io.epochstore.bench.BenchException;
+import io.epochstore.core.process.CFunction;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -13,6 +17,7 @@ import java.util.stream.Collectors;
 public final class CpuAffinity {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
     private static final String STATUS_KEY = "Cpus_allowed_list:";
+    private static final CFunction SET_AFFINITY = new CFunction("sched_setaffinity");
 
     private CpuAffinity() {}
 
@@ -49,17 +54,30 @@ public final class CpuAffinity {
         BitSet cpus = readAllowedCpus();
         cpus.andNot(serverCpus);
         if (!cpus.isEmpty()) {
-            String pid = Long.toString(ProcessHandle.current().pid());
-            ProcessBuilder taskset = new ProcessBuilder(
-                            "taskset", "--all-tasks", "--pid", "--cpu-list", formatCpuList(cpus), pid)
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-            // Twice, because a thread that starts or ends during one pass is missed or fails it.
-            int firstExitCode = taskset.start().waitFor();
-            if (taskset.start().waitFor() != 0 && firstExitCode != 0) {
-                throw new BenchException("taskset cannot confine the generator to CPUs %s", formatCpuList(cpus));
-            }
+            confineProcess(cpus);
         }
         return cpus.cardinality();
+    }
+
+    /** Confines all threads of this process. New threads inherit the CPUs of their creator. */
+    public static void confineProcess(BitSet cpus) throws IOException, InterruptedException {
+        String pid = Long.toString(ProcessHandle.current().pid());
+        ProcessBuilder taskset = new ProcessBuilder(
+                        "taskset", "--all-tasks", "--pid", "--cpu-list", formatCpuList(cpus), pid)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        // Twice, because a thread that starts or ends during one pass is missed or fails it.
+        int firstExitCode = taskset.start().waitFor();
+        if (taskset.start().waitFor() != 0 && firstExitCode != 0) {
+            throw new BenchException("taskset cannot confine the generator to CPUs %s", formatCpuList(cpus));
+        }
+    }
+
+    /** {@code threadId} 0 is the caller. Ignores the result, which is an error only for a thread that has ended. */
+    public static void confineThread(int threadId, BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(ValueLayout.JAVA_LONG, cpus.toLongArray());
+            SET_AFFINITY.call(threadId, mask.byteSize(), mask.address(), 0, 0);
+        }
     }
 }

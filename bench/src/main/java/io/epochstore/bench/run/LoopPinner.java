@@ -1,13 +1,9 @@
 package io.epochstore.bench.run;
 
-import io.epochstore.core.process.CFunction;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -22,7 +18,6 @@ import java.util.stream.Stream;
  */
 final class LoopPinner {
     private static final String LOOP_THREAD_SUFFIX = "-replica";
-    private static final CFunction SET_AFFINITY = new CFunction("sched_setaffinity");
 
     private final BitSet serverCpus;
 
@@ -60,21 +55,13 @@ final class LoopPinner {
                 String name = Files.readString(task.resolve("comm"));
                 threads.add(task + name);
                 if (!knownThreads.contains(task + name)) {
-                    setAffinity(
+                    CpuAffinity.confineThread(
                             Integer.parseInt(task.getFileName().toString()),
                             name.startsWith(node.name() + LOOP_THREAD_SUFFIX) ? loopCpus : serverCpus);
                 }
             }
         } catch (IOException | UncheckedIOException _) {
             // The process or one of its threads has ended. The next call sees the rest.
-        }
-    }
-
-    /** Ignores the result, which is an error only for a thread that has ended. */
-    private static void setAffinity(int threadId, BitSet cpus) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocateFrom(ValueLayout.JAVA_LONG, cpus.toLongArray());
-            SET_AFFINITY.call(threadId, mask.byteSize(), mask.address(), 0, 0);
         }
     }
 }
