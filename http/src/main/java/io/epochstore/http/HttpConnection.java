@@ -370,15 +370,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void processMessage(HttpObject message) {
         try {
             if (isClosing) {
-                return;
-            }
-            if (message instanceof HttpRequest request) {
+                discardMessage(message);
+            } else if (message instanceof HttpRequest request) {
                 beginExchange(request);
             } else if (isBodyPending) {
                 deliverContent((HttpContent) message);
             }
         } finally {
             ReferenceCountUtil.release(message);
+        }
+    }
+
+    /** Draining ends with the body, since a client with TLS may be waiting for the connection to close. */
+    private void discardMessage(HttpObject message) {
+        if (isBodyPending
+                && message instanceof LastHttpContent
+                && message.decoderResult().isSuccess()) {
+            isBodyPending = false;
+            mustDrainInput &= !backlog.isEmpty() || !writer.isEncrypted();
         }
     }
 

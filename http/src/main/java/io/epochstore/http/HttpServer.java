@@ -9,7 +9,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -38,9 +37,6 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
-
-    /** Without this limit the kernel buffers megabytes for each slow reader, which a download must first fetch. */
-    private static final long MAX_UNSENT_SOCKET_BYTES = 256 << 10;
 
     private final HttpLimits limits;
     private final List<ServerLoop> requestLoops;
@@ -133,7 +129,6 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.MAX_READ_BYTES));
         if (tlsAcceptor == null) {

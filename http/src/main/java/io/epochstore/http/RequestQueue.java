@@ -61,11 +61,6 @@ final class RequestQueue {
     private static final long CONGESTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long CONGESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final HttpException OVERLOADED =
-            HttpException.createOverloaded("the server has too much queueing delay; retry");
-    private static final HttpException EXPIRED = new HttpException(
-            HttpResponseStatus.SERVICE_UNAVAILABLE, "EXPIRED", "the request expired before it was started");
-
     private final EventExecutor loop;
     private final Policy policy;
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -131,12 +126,16 @@ final class RequestQueue {
             Entry oldest = entries.getFirst();
             boolean isShedding = recordDelay(nowNanos - oldest.getArrivalNanos(), nowNanos);
             if (isShedding && (oldest.isInputEnded() || refusalCount++ < policy.refusalCount)) {
-                entries.removeFirst().refuse(OVERLOADED);
+                entries.removeFirst()
+                        .refuse(HttpException.createOverloaded("the server has too much queueing delay; retry"));
                 continue;
             }
             Entry next = isShedding && !isExpired(oldest, nowNanos) ? entries.removeLast() : entries.removeFirst();
             if (isExpired(next, nowNanos)) {
-                next.refuse(EXPIRED);
+                next.refuse(new HttpException(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "EXPIRED",
+                        "the request expired before it was started"));
             } else {
                 startEntry(next);
             }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 
@@ -13,17 +14,24 @@ final class ResponseWriter {
     /** TLS copies what it encrypts. A small piece bounds that copy, and is still in the CPU's cache when it is sent. */
     private static final int MAX_COPIED_BYTES = 64 << 10;
 
+    private static final long MIN_SOCKET_LIMIT_BYTES = 256 << 10;
+
     private final Channel channel;
     private final boolean isEncrypted;
     private final Runnable progressListener;
     private int pendingWriteCount;
     private long unsentBytes;
+    private long socketLimitBytes;
 
     /** Creates a writer that calls {@code progressListener} when the socket takes a write that had to wait. */
     ResponseWriter(Channel channel, Runnable progressListener) {
         this.channel = channel;
         this.progressListener = progressListener;
         isEncrypted = channel.pipeline().get(SslHandler.class) != null;
+    }
+
+    boolean isEncrypted() {
+        return isEncrypted;
     }
 
     /** Whether a write waits for the client to read. */
@@ -51,9 +59,23 @@ final class ResponseWriter {
 
     /** Takes over {@code content}, and runs {@code onWritten} once the socket has taken all of it. */
     void writeContent(ByteBuf content, Runnable onWritten) {
+        limitSocketBuffer(content.readableBytes());
+        writePieces(content, onWritten);
+    }
+
+    /** Lets the kernel take about one chunk ahead. It would otherwise buffer megabytes for each slow reader. */
+    private void limitSocketBuffer(int chunkBytes) {
+        long limitBytes = MIN_SOCKET_LIMIT_BYTES + chunkBytes;
+        if (limitBytes != socketLimitBytes && channel.isActive()) {
+            socketLimitBytes = limitBytes;
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, limitBytes);
+        }
+    }
+
+    private void writePieces(ByteBuf content, Runnable onWritten) {
         while (content.isReadable() && channel.isActive()) {
             int length = isEncrypted ? Math.min(content.readableBytes(), MAX_COPIED_BYTES) : content.readableBytes();
-            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writeContent(content, onWritten))) {
+            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writePieces(content, onWritten))) {
                 return;
             }
         }
