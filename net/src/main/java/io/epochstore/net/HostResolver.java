@@ -36,8 +36,10 @@ public final class HostResolver {
     private final Map<String, Entry> entriesByHost = new ConcurrentHashMap<>();
 
     // Separate, so that refreshes that hang cannot delay a lookup that a caller awaits.
-    private final Executor awaitedLookups = NettyEventLoop.createPool("resolver", THREAD_COUNT);
-    private final Executor backgroundLookups = NettyEventLoop.createPool("resolver-refresh", THREAD_COUNT);
+    private final Executor awaitedLookups =
+            NettyEventLoop.createPool(NettyEventLoop.createThreadFactory("resolver"), THREAD_COUNT);
+    private final Executor backgroundLookups =
+            NettyEventLoop.createPool(NettyEventLoop.createThreadFactory("resolver-refresh"), THREAD_COUNT);
 
     HostResolver(Lookup lookup) {
         this.lookup = lookup;

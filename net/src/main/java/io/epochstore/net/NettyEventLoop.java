@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import io.netty.channel.IoEventLoopGroup;
@@ -31,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -83,9 +85,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.resolver = resolver;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         this.threadName = threadName;
-        group = createGroup(threadName, 1);
+        group = createGroup(createThreadFactory(threadName), 1);
         nettyLoop = group.next();
-        workers = createPool("worker-" + threadName, WORKER_THREAD_COUNT);
+        workers = createPool(
+                ThreadPriority.createLowPriorityFactory(createThreadFactory("worker-" + threadName)),
+                WORKER_THREAD_COUNT);
         var threadLoop = (SingleThreadEventLoop) nettyLoop;
         delayMeter = new LoopDelayMeter(threadLoop);
         threadLoop.addShutdownHook(() -> List.copyOf(closeListeners).forEach(this::runGuarded));
@@ -134,7 +138,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored")
     private synchronized List<io.netty.channel.EventLoop> getSocketThreads() {
         if (socketThreads == null) {
-            IoEventLoopGroup threads = createGroup("socket-" + threadName, SOCKET_THREAD_COUNT);
+            IoEventLoopGroup threads = createGroup(
+                    ThreadPriority.createLowPriorityFactory(createThreadFactory("socket-" + threadName)),
+                    SOCKET_THREAD_COUNT);
             group.terminationFuture()
                     .addListener(_ -> threads.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
             socketThreads = Stream.<io.netty.channel.EventLoop>generate(threads::next)
@@ -223,10 +229,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         workers.shutdown();
     }
 
-    static IoEventLoopGroup createGroup(String threadName, int threadCount) {
+    static ThreadFactory createThreadFactory(String threadName) {
+        return new DefaultThreadFactory(threadName, true);
+    }
+
+    static IoEventLoopGroup createGroup(ThreadFactory threadFactory, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new DefaultThreadFactory(threadName, true),
+                threadFactory,
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
@@ -246,14 +256,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    static ExecutorService createPool(String threadName, int threadCount) {
+    static ExecutorService createPool(ThreadFactory threadFactory, int threadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 THREAD_KEEP_ALIVE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(threadName, true));
+                threadFactory);
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -69,7 +69,8 @@ public final class TlsAcceptor implements AutoCloseable {
             BooleanSupplier isOverloaded,
             int maxHandshakeCount) {
         this.maxHandshakeCount = maxHandshakeCount;
-        thread = NettyEventLoop.createGroup(threadName, 1).next();
+        thread = NettyEventLoop.createGroup(NettyEventLoop.createThreadFactory(threadName), 1)
+                .next();
         this.contextSupplier = contextSupplier;
         this.isOverloaded = isOverloaded;
     }
