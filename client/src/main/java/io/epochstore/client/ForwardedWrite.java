@@ -161,6 +161,11 @@ final class ForwardedWrite extends ClientOperation {
         }
 
         @Override
+        UploadBarrier getUploadBarrier() {
+            return new UploadBarrier(context);
+        }
+
+        @Override
         void sendUploadRequest(BlobRequest.Write request, long timeoutNanos, Consumer<Response> handler) {
             sendWrite(request, timeoutNanos, handler);
         }

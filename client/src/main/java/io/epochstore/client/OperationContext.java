@@ -52,6 +52,7 @@ final class OperationContext {
     long writeRetryCount;
     int pendingChunkReadCount;
     long unansweredUploadBytes;
+    long nextUploadRank;
 
     /** Set by {@link #abortTransfers}. */
     @Nullable

@@ -53,6 +53,11 @@ final class ReplicaWrite extends WriteSequence {
         return peer;
     }
 
+    @Override
+    UploadBarrier getUploadBarrier() {
+        return operation.getUploadBarrier();
+    }
+
     long getAcknowledgedEpoch() {
         return acknowledgedEpoch;
     }

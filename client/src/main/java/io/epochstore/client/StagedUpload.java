@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.client.routing.TransferSlots;
 import io.epochstore.core.Limits;
@@ -30,6 +31,8 @@ final class StagedUpload {
     private final WriteSequence sequence;
     private final BlobSource source;
     private final BlobRequest.OpenUpload openRequest;
+    private final Peer peer;
+    private final UploadBarrier barrier;
     private final TransferSlots nodeSlots;
 
     /** Kept after a failure, so that the upload resumes before the node drops it. */
@@ -50,7 +53,9 @@ final class StagedUpload {
         this.sequence = sequence;
         this.source = source;
         this.openRequest = openRequest;
-        nodeSlots = sequence.getPeer().getUploadSlots();
+        peer = sequence.getPeer();
+        barrier = sequence.getUploadBarrier();
+        nodeSlots = peer.getUploadSlots();
         long chunkCount = Math.ceilDiv(source.getSize(), Limits.CHUNK_BYTES);
         nodePermit = nodeSlots.createPermit(
                 source.getSize(), Math.clamp(chunkCount, Limits.UPLOAD_WINDOW_CHUNKS / 2, Limits.UPLOAD_WINDOW_CHUNKS));
@@ -61,10 +66,16 @@ final class StagedUpload {
     void startAttempt() {
         TransferQueue.Permit permit = context.uploads.createPermit(source.getSize(), 1);
         clientPermit = permit;
-        if (nodePermit.isHeld()) {
+        if (nodePermit.isHeld() || nodePermit.tryAcquire()) {
             permit.acquire(this::requestWindow);
         } else {
-            nodePermit.acquire(() -> permit.acquire(this::requestWindow));
+            Runnable start = () -> {
+                if (isAttemptRunning()) {
+                    permit.acquire(this::requestWindow);
+                }
+            };
+            barrier.addUpload(peer);
+            nodePermit.acquire(barrier.rank, () -> barrier.awaitOthers(peer, start));
         }
     }
 
@@ -89,6 +100,7 @@ final class StagedUpload {
     void close() {
         stopAttempt();
         nodePermit.release();
+        barrier.removeUpload(peer);
     }
 
     private void requestWindow() {

@@ -40,6 +40,7 @@ final class WriteOperation extends ClientOperation {
     private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
     private long lastUploadProgressNanos;
     private long lastPongNanos;
+    private @Nullable UploadBarrier uploadBarrier;
     private boolean isSaved;
     private boolean hasFailedReplica;
 
@@ -139,6 +140,13 @@ final class WriteOperation extends ClientOperation {
             default -> isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
         };
         abort(new Failed(code, failure.message()));
+    }
+
+    UploadBarrier getUploadBarrier() {
+        if (uploadBarrier == null) {
+            uploadBarrier = new UploadBarrier(context);
+        }
+        return uploadBarrier;
     }
 
     void recordUploadProgress(long timeNanos) {

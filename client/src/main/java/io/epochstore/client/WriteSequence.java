@@ -46,6 +46,9 @@ abstract class WriteSequence {
 
     abstract Peer getPeer();
 
+    /** Returns the barrier that the uploads of this write share. */
+    abstract UploadBarrier getUploadBarrier();
+
     abstract void sendUploadRequest(BlobRequest.Write request, long timeoutNanos, Consumer<Response> handler);
 
     /**

@@ -355,6 +355,42 @@ class WriteTest {
         assertFailed(cluster.<PutResult>await(callback -> client.put(content, callback)), ErrorCode.OVERLOADED);
     }
 
+    @Test
+    void sendsEveryThirdCopyOfABurstOfUploadsToASomewhatSlowerReplica() {
+        cluster.limitRequestRate(StageChunk.class, 100, 1, 2);
+        cluster.limitRequestRate(StageChunk.class, 60, 3);
+
+        saveBurstOfUploads(50);
+        cluster.waitUntilIdle();
+
+        assertThat(cluster.getReplica(3).countRequests(StageChunk.class)).isEqualTo(50 * 6);
+    }
+
+    @Test
+    void burstOfUploadsWaitsOnlyOnceForAMuchSlowerReplica() {
+        cluster.limitRequestRate(StageChunk.class, 100, 1, 2);
+        cluster.limitRequestRate(StageChunk.class, 10, 3);
+        long startNanos = cluster.scheduler.readNanos();
+
+        saveBurstOfUploads(50);
+
+        assertThat(Duration.ofNanos(cluster.scheduler.readNanos() - startNanos)).isLessThan(Duration.ofMillis(4200));
+    }
+
+    /** The replicas keep nothing, so that every upload sends its 6 chunks and the heap stays small. */
+    private void saveBurstOfUploads(int uploadCount) {
+        byte[] blob = new byte[6 * Limits.CHUNK_BYTES];
+        Digest blobDigest = Digest.compute(blob);
+        cluster.replicas.forEach(replica -> replica.override = request ->
+                request instanceof BlobRequest.Commit commit && replica.uploads.remove(commit.uploadId()) != null
+                        ? new Response.Stored(1, false)
+                        : null);
+        List<PutResult> results = new ArrayList<>();
+        IntStream.range(0, uploadCount).forEach(_ -> cluster.client.put(blobDigest, blob, results::add));
+        cluster.scheduler.runUntil(() -> results.size() == uploadCount, Duration.ofMinutes(1));
+        assertThat(results).hasSize(uploadCount).hasOnlyElementsOfType(PutResult.Saved.class);
+    }
+
     private PutResult putAtEpoch(long epoch) {
         return cluster.await(
                 callback -> cluster.client.putAtEpoch(epoch, digest, BlobSource.fromBytes(content), callback));

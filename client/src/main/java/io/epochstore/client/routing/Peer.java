@@ -41,6 +41,7 @@ public final class Peer {
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
+    private static final long SLOW_UPLOADS_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int UPLOAD_SLOT_COUNT = 8 * Limits.UPLOAD_WINDOW_CHUNKS;
 
     private final Router router;
@@ -57,6 +58,7 @@ public final class Peer {
     private long lastAnswerNanos;
     private long meanLatencyNanos;
     private long backlogBytes;
+    private long slowUploadsEndNanos;
 
     private boolean isImpaired;
     private boolean isProbePending;
@@ -69,6 +71,7 @@ public final class Peer {
         this.transport = transport;
         this.nodeId = nodeId;
         this.endpoint = endpoint;
+        slowUploadsEndNanos = loop.readNanos();
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             windows.put(trafficClass, new RequestWindow(loop));
@@ -94,6 +97,15 @@ public final class Peer {
     /** Returns the slots of the uploads to this node, each of which stands for one chunk of an upload's window. */
     public TransferSlots getUploadSlots() {
         return uploadSlots;
+    }
+
+    /** Whether uploads to other nodes have lately given up waiting for this one. */
+    public boolean isSlowForUploads() {
+        return loop.readNanos() - slowUploadsEndNanos < 0;
+    }
+
+    public void markSlowForUploads() {
+        slowUploadsEndNanos = loop.readNanos() + SLOW_UPLOADS_NANOS;
     }
 
     /** Sends a request that no window counts, and whose latency says nothing about the node. */

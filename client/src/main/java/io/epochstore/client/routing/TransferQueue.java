@@ -1,14 +1,17 @@
 package io.epochstore.client.routing;
 
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Starts transfers in the order of their arrival, while the weights of those in progress fit into a capacity. */
 public final class TransferQueue {
     /** One transfer's entry. It can be acquired once. */
     public final class Permit {
         private final long weight;
+        private final long sequence = permitCount++;
+        private long rank;
         private boolean isHeld;
 
         private Permit(long weight) {
@@ -17,8 +20,21 @@ public final class TransferQueue {
 
         /** Runs {@code callback}, now or later, when the transfer may start. */
         public void acquire(Runnable callback) {
+            acquire(sequence, callback);
+        }
+
+        /** As {@link #acquire(Runnable)}, before all waiting transfers with a higher {@code newRank}. */
+        public void acquire(long newRank, Runnable callback) {
+            rank = newRank;
             waiters.put(this, callback);
             startWaiters();
+        }
+
+        /** Takes the permit if that needs no wait, and returns whether it did. */
+        public boolean tryAcquire() {
+            isHeld = waiters.isEmpty() && usedWeight + weight <= capacity;
+            usedWeight += isHeld ? weight : 0;
+            return isHeld;
         }
 
         public boolean isHeld() {
@@ -35,7 +51,9 @@ public final class TransferQueue {
     }
 
     private final long capacity;
-    private final SequencedMap<Permit, Runnable> waiters = new LinkedHashMap<>();
+    private final NavigableMap<Permit, Runnable> waiters = new TreeMap<>(
+            Comparator.<Permit>comparingLong(permit -> permit.rank).thenComparingLong(permit -> permit.sequence));
+    private long permitCount;
     private long usedWeight;
     private boolean isStartingWaiters;
 
