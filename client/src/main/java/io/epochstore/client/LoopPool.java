@@ -65,12 +65,13 @@ final class LoopPool {
         for (ClientThread thread : threads) {
             pendingCount += thread.getPendingCount();
         }
+        ClientThread thread = threads.get(ThreadLocalRandom.current().nextInt(threads.size()));
         if (isClosed || pendingCount >= maxOperationCount) {
             throw new OperationFailedException(
-                    isClosed ? CLOSED : ProtocolClient.createOverloadError(maxOperationCount));
+                    isClosed ? CLOSED : thread.getLoop().client().recordOverload());
         }
         CompletableFuture<T> future = new CompletableFuture<>();
-        ClientThread thread = threads.get(ThreadLocalRandom.current().nextInt(threads.size()));
+
         thread.startOperation(
                 operation, result -> future.complete(converter.apply(result)), future::completeExceptionally);
         if (isClosed) {

@@ -198,16 +198,18 @@ public final class ProtocolClient {
 
     private boolean admitOperation(Consumer<? super Failed> callback) {
         if (context.getOperationCount() >= config.maxOperationCount()) {
-            refuseOperation(createOverloadError(config.maxOperationCount()), callback);
+            refuseOperation(recordOverload(), callback);
             return false;
         }
         return true;
     }
 
-    static Failed createOverloadError(int maxOperationCount) {
+    /** Returns the error for an operation past the limit, and lets the queues shed. May be called from any thread. */
+    Failed recordOverload() {
+        context.router.recordRefusal();
         return new Failed(
                 ErrorCode.OVERLOADED,
-                "the client has maxOperationCount=" + maxOperationCount + " operations in flight");
+                "the client has maxOperationCount=" + config.maxOperationCount() + " operations in flight");
     }
 
     private void failWrite(BlobSource source, Failed error, Consumer<PutResult> callback) {

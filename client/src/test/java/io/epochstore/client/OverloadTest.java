@@ -74,6 +74,33 @@ class OverloadTest {
     }
 
     @Test
+    void shedsABacklogThatTheOperationLimitKeepsBelowTheTimeout() {
+        ProtocolClient client = cluster.createClient(
+                "limited",
+                new ClientConfig(cluster.endpoints, ClientConfig.DEFAULT_TIMEOUT, 3 * REQUESTS_PER_SECOND, false));
+        IntConsumer startWrite = _ -> client.put(createContent(writeCount++, 16), results::add);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
+        offerLoad(3 * REQUESTS_PER_SECOND, 10, startWrite);
+
+        offerLoad(REQUESTS_PER_SECOND / 2, 2, startWrite);
+
+        assertThat(client.getOperationCount()).isLessThan(10);
+    }
+
+    @Test
+    void shedsNothingOfACallerThatKeepsAFixedBacklog() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 1, 2, 3);
+
+        for (int count = 0; count < 150; count++) {
+            startWrites(2 * REQUESTS_PER_SECOND - (writeCount - results.size()));
+            cluster.scheduler.runFor(Duration.ofMillis(100));
+        }
+        cluster.waitUntilIdle();
+
+        assertAllSaved();
+    }
+
+    @Test
     void readsAtTheNodesRateUnderTwiceThatLoad() {
         int capacity = 3 * REQUESTS_PER_SECOND;
         List<Digest> digests = IntStream.range(0, 30_000)

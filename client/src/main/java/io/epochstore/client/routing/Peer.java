@@ -74,7 +74,7 @@ public final class Peer {
         slowUploadsEndNanos = loop.readNanos();
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            windows.put(trafficClass, new RequestWindow(loop));
+            windows.put(trafficClass, new RequestWindow(loop, router::isClientFull));
         }
     }
 

@@ -4,6 +4,7 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,11 @@ public final class RequestWindow {
     /** An operation is late in this last fraction of its timeout. */
     private static final int LATE_TIMEOUT_DIVISOR = 5;
 
-    /** A queue that has served others for this long while its oldest entry was late is in a lasting overload. */
+    /** A queue that has served others for this long while operations were late or refused is in a lasting overload. */
     private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The overload must then be detected again. A caller that replaces each failed operation would sustain it for ever. */
+    private static final long MAX_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** In a lasting overload, an operation waits for at most this fraction of its timeout. */
     private static final int OVERLOAD_WAIT_DIVISOR = 10;
@@ -61,6 +65,7 @@ public final class RequestWindow {
     }
 
     private final EventLoop loop;
+    private final BooleanSupplier isClientFull;
     private final Deque<Waiter> waiters = new ArrayDeque<>(0);
     private double slotLimit = MAX_SLOT_COUNT;
     private int usedSlotCount;
@@ -72,8 +77,9 @@ public final class RequestWindow {
     private long firstBehindNanos;
     private long lastBehindNanos;
 
-    RequestWindow(EventLoop loop) {
+    RequestWindow(EventLoop loop, BooleanSupplier isClientFull) {
         this.loop = loop;
+        this.isClientFull = isClientFull;
     }
 
     public boolean isFull() {
@@ -143,11 +149,13 @@ public final class RequestWindow {
      * stays behind although its node answers keeps only recent entries. A pause of the node sheds nothing.
      */
     private void shedBacklog(long nowNanos) {
-        isBehind &= nowNanos - lastBehindNanos < OVERLOAD_DETECTION_NANOS / 2;
+        isBehind &= nowNanos - lastBehindNanos < OVERLOAD_DETECTION_NANOS / 2
+                && nowNanos - firstBehindNanos < MAX_OVERLOAD_NANOS;
         boolean isOverloaded = isBehind && lastBehindNanos - firstBehindNanos >= OVERLOAD_DETECTION_NANOS;
         removeCancelledWaiters();
         Waiter oldest = waiters.peekFirst();
-        if (oldest == null || nowNanos - (isOverloaded ? oldest.shedNanos : oldest.lateNanos) < 0) {
+        if (oldest == null
+                || nowNanos - (isOverloaded || isClientFull.getAsBoolean() ? oldest.shedNanos : oldest.lateNanos) < 0) {
             return;
         }
         firstBehindNanos = isBehind ? firstBehindNanos : nowNanos;

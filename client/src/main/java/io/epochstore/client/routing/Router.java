@@ -12,11 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A client's view of the cluster: its map, the route of each partition, and its opinion of each node. */
 public final class Router {
+    private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final Transport transport;
     private final @Nullable String localNodeName;
@@ -32,6 +35,7 @@ public final class Router {
     private @Nullable Route[] routes = new Route[0];
 
     private int nextSeedIndex;
+    private volatile long fullUntilNanos;
 
     public Router(
             EventLoop loop,
@@ -45,6 +49,7 @@ public final class Router {
         this.localNodeName = localNodeName;
         this.isSuspected = isSuspected;
         this.mapListener = mapListener;
+        fullUntilNanos = loop.readNanos();
         hedgePolicy = new HedgePolicy(loop);
         this.seeds = seeds.stream()
                 .map(seed -> new Peer(this, loop, transport, Peer.SEED_ID, seed))
@@ -108,6 +113,15 @@ public final class Router {
 
     public List<Peer> listSeeds() {
         return seeds;
+    }
+
+    /** Records that the client has refused an operation because it has too many. May be called from any thread. */
+    public void recordRefusal() {
+        fullUntilNanos = loop.readNanos() + REFUSAL_EXPIRY_NANOS;
+    }
+
+    boolean isClientFull() {
+        return loop.readNanos() - fullUntilNanos < 0;
     }
 
     boolean isSuspected(int nodeId) {
