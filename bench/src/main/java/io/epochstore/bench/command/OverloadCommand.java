@@ -111,8 +111,9 @@ public final class OverloadCommand extends SupervisedCommand {
     private boolean runOnNewCluster(
             Scenario scenario, Protocol protocol, ScenarioOptions options, Supervisor supervisor)
             throws IOException, InterruptedException {
-        ClusterOptions clusterOptions =
-                servers.createClusterOptions(ScenarioOptions.CLUSTER_SHAPE).setTlsEnabled(true);
+        ClusterOptions clusterOptions = servers.createClusterOptions(
+                        ScenarioOptions.CLUSTER_SHAPE, scenario.getPartitionCount())
+                .setTlsEnabled(true);
         supervisor.logProgress("%s over %s".formatted(scenario.getKey(), protocol.getKey()));
         try (TemporaryCluster cluster = servers.createCluster(supervisor)) {
             cluster.startCluster(clusterOptions, 0);

@@ -89,12 +89,16 @@ public final class ServerOptions {
                 Integer.highestOneBit(shape.nodeCount() * PARTITIONS_PER_NODE),
                 ClusterOptions.DEFAULT_PARTITION_COUNT,
                 1 << 16);
+        return createClusterOptions(shape, scaledPartitionCount);
+    }
+
+    public ClusterOptions createClusterOptions(Workload.ClusterShape shape, int defaultPartitionCount) {
         try {
             ClusterOptions options = new ClusterOptions()
                     .setNodeCount(shape.nodeCount())
                     .setRackCount(shape.rackCount())
                     .setLedgerCount(shape.ledgerCount())
-                    .setPartitionCount(Objects.requireNonNullElse(partitionCount, scaledPartitionCount))
+                    .setPartitionCount(Objects.requireNonNullElse(partitionCount, defaultPartitionCount))
                     .setCpuList(cpuList == null ? null : CpuAffinity.formatCpuList(CpuAffinity.parseCpuList(cpuList)))
                     .setHeapSize(heapSize)
                     .setTlsEnabled(isTlsEnabled);

@@ -1,5 +1,6 @@
 package io.epochstore.bench.overload;
 
+import io.epochstore.launcher.ClusterOptions;
 import java.util.Locale;
 
 /** A way to overload a cluster. */
@@ -14,6 +15,13 @@ public enum Scenario {
     SLOW,
     /** Large transfers at full speed, beside small requests. */
     BULK;
+
+    /** The maps of 10,000 clients share the generator's heap. With 1,024 partitions, its collector is the limit. */
+    private static final int RESTART_PARTITION_COUNT = 16;
+
+    public int getPartitionCount() {
+        return this == RESTART ? RESTART_PARTITION_COUNT : ClusterOptions.DEFAULT_PARTITION_COUNT;
+    }
 
     public String getKey() {
         return name().toLowerCase(Locale.ROOT);
