@@ -105,7 +105,9 @@ final class BlobReader {
         };
         context.tasks()
                 .submit(
-                        context.executors().read(),
+                        read.length() > Limits.MAX_INLINE_BYTES
+                                ? context.executors().bulkRead()
+                                : context.executors().read(),
                         () -> handle == null ? openAndRead(read) : new Outcome(readRange(handle.file, read), null),
                         outcome -> {
                             release.run();

@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.store.disk.LocalDisk;
 import java.io.Closeable;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -38,10 +40,15 @@ public final class LocalStore implements Closeable {
         this.disk = disk;
         this.loop = loop;
         StoreExecutors executors = new StoreExecutors(
-                createPool(options.nodeName() + "-commit-", 1),
-                createPool(options.nodeName() + "-read-", READ_THREAD_COUNT),
-                createPool(options.nodeName() + "-upload-", UPLOAD_THREAD_COUNT),
-                createPool(options.nodeName() + "-background-", BACKGROUND_THREAD_COUNT));
+                createPool(createFactory(options.nodeName() + "-commit-"), 1),
+                createPool(createFactory(options.nodeName() + "-read-"), READ_THREAD_COUNT),
+                createPool(
+                        ThreadPriority.createLowPriorityFactory(createFactory(options.nodeName() + "-bulk-")),
+                        READ_THREAD_COUNT),
+                createPool(
+                        ThreadPriority.createLowPriorityFactory(createFactory(options.nodeName() + "-upload-")),
+                        UPLOAD_THREAD_COUNT),
+                createPool(createFactory(options.nodeName() + "-background-"), BACKGROUND_THREAD_COUNT));
         store = SegmentStore.open(disk, loop, executors, options, new SecureRandom());
     }
 
@@ -97,17 +104,21 @@ public final class LocalStore implements Closeable {
     }
 
     /** The store bounds what it submits. Idle threads end, so that a machine can host many idle nodes. */
-    private ThreadPoolExecutor createPool(String threadNamePrefix, int threadCount) {
+    private ThreadPoolExecutor createPool(ThreadFactory factory, int threadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_THREAD_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory(),
+                factory,
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         pools.add(pool);
         return pool;
+    }
+
+    private static ThreadFactory createFactory(String threadNamePrefix) {
+        return Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory();
     }
 }
