@@ -150,7 +150,7 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
                 : request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
         return startCall(
                 request.getServerRequest(),
-                isHeartbeat ? Lane.INTERACTIVE : Lane.BULK,
+                isHeartbeat ? Lane.INTERACTIVE : Lane.CONTROL,
                 RatisMethod.APPEND_ENTRIES,
                 checkedRequest,
                 isHeartbeat ? HEARTBEAT_TIMEOUT : WRITE_TIMEOUT);
@@ -200,8 +200,8 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        var call =
-                startCall(request.getServerRequest(), Lane.BULK, RatisMethod.INSTALL_SNAPSHOT, request, WRITE_TIMEOUT);
+        var call = startCall(
+                request.getServerRequest(), Lane.CONTROL, RatisMethod.INSTALL_SNAPSHOT, request, WRITE_TIMEOUT);
         return InstallSnapshotReplyProto.parseFrom(
                 MemberClient.awaitResult(call).message());
     }
