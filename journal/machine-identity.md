@@ -31,7 +31,9 @@ A replaced connection with a pending request left the transport's map, and then 
 closed it. Found by reading; it now stays active until it has closed.
 
 The first revocation test expected the node to become `DOWN`, and timed out: it still had the gossip key, so no peer suspected
-it. The test now follows the whole procedure, which also shows that the old key is refused.
+it. The test now follows the whole procedure, which also shows that the old key is refused. That found a real fault: the revoked
+node's last heartbeat kept `CREDENTIALS_DIFFER` failing, so the operator would have waited for ever before the next step. Reports now
+expire after `down_timeout`.
 
 ## Result
 

@@ -1,17 +1,18 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
@@ -220,13 +221,18 @@ final class AdminService implements LedgerAdmin {
     @Override
     public Map<String, CredentialStatus> collectCredentialStatuses() {
         Map<String, CredentialStatus> statuses = new TreeMap<>();
+        long downTimeoutNanos = ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT);
         for (NodeInfo node : ledger.getMap().nodes()) {
-            if (node.state() != NodeState.RETIRED && node.health() == NodeHealth.UP) {
-                LedgerRequest.Heartbeat heartbeat =
-                        heartbeats.observeNode(node.id()).lastHeartbeat();
-                if (heartbeat != null && heartbeat.credentials() != null) {
-                    statuses.put(node.name(), heartbeat.credentials());
-                }
+            if (node.state() == NodeState.RETIRED) {
+                continue;
+            }
+            NodeObservation observed = heartbeats.observeNode(node.id());
+            LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
+            // A revoked node stays UP while it gossips, and its last report would never match the others.
+            if (heartbeat != null
+                    && heartbeat.credentials() != null
+                    && observed.heartbeatAgeNanos() < Math.max(downTimeoutNanos, NodeTracker.SILENCE_NANOS)) {
+                statuses.put(node.name(), heartbeat.credentials());
             }
         }
         return statuses;
