@@ -14,18 +14,25 @@ final class HandshakeQueue<T> {
     /** For each address in turn, its connections with their arrival times. */
     private final SequencedMap<InetAddress, SequencedMap<T, Long>> queuesByAddress = new LinkedHashMap<>();
 
+    /** Whether a client has given up since the queue was last empty, which shows that the queue is too long for its timeout. */
+    private boolean hasAbandonedConnection;
+
     boolean isEmpty() {
         return queuesByAddress.isEmpty();
     }
 
     void addConnection(InetAddress address, T connection, long nowNanos) {
+        hasAbandonedConnection &= !isEmpty();
         queuesByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>()).putIfAbsent(connection, nowNanos);
     }
 
     void removeConnection(InetAddress address, T connection) {
         Map<T, Long> queue = queuesByAddress.get(address);
-        if (queue != null && queue.remove(connection) != null && queue.isEmpty()) {
-            queuesByAddress.remove(address);
+        if (queue != null && queue.remove(connection) != null) {
+            hasAbandonedConnection = true;
+            if (queue.isEmpty()) {
+                queuesByAddress.remove(address);
+            }
         }
     }
 
@@ -33,7 +40,7 @@ final class HandshakeQueue<T> {
     T removeNext(long nowNanos) {
         Map.Entry<InetAddress, SequencedMap<T, Long>> turn = queuesByAddress.pollFirstEntry();
         SequencedMap<T, Long> queue = turn.getValue();
-        boolean isLate = nowNanos - queue.firstEntry().getValue() >= MAX_FIFO_WAIT_NANOS;
+        boolean isLate = hasAbandonedConnection || nowNanos - queue.firstEntry().getValue() >= MAX_FIFO_WAIT_NANOS;
         T connection = (isLate ? queue.pollLastEntry() : queue.pollFirstEntry()).getKey();
         if (!queue.isEmpty()) {
             queuesByAddress.putLast(turn.getKey(), queue);

@@ -70,6 +70,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private @Nullable List<io.netty.channel.EventLoop> socketThreads;
     private volatile boolean hasSocketThreads = true;
+    private volatile boolean isHelperPriorityLow;
 
     /**
      * Creates a loop.
@@ -87,9 +88,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.threadName = threadName;
         group = createGroup(createThreadFactory(threadName), 1);
         nettyLoop = group.next();
-        workers = createPool(
-                ThreadPriority.createLowPriorityFactory(createThreadFactory("worker-" + threadName)),
-                WORKER_THREAD_COUNT);
+        workers = createPool(createHelperFactory("worker-" + threadName), WORKER_THREAD_COUNT);
         var threadLoop = (SingleThreadEventLoop) nettyLoop;
         delayMeter = new LoopDelayMeter(threadLoop);
         threadLoop.addShutdownHook(() -> List.copyOf(closeListeners).forEach(this::runGuarded));
@@ -123,6 +122,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     /**
+     * Lowers the priority of the socket and worker threads that start from now on. That is not the default, since a client's
+     * transfers must keep their share of a machine that other programs saturate.
+     */
+    public void lowerHelperPriority() {
+        isHelperPriorityLow = true;
+    }
+
+    /**
      * Returns the thread that reads, writes and encrypts for a new connection. Each lane takes the socket threads in turn, so the
      * streams of one upload never share one. May be called from any thread.
      */
@@ -138,9 +145,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored")
     private synchronized List<io.netty.channel.EventLoop> getSocketThreads() {
         if (socketThreads == null) {
-            IoEventLoopGroup threads = createGroup(
-                    ThreadPriority.createLowPriorityFactory(createThreadFactory("socket-" + threadName)),
-                    SOCKET_THREAD_COUNT);
+            IoEventLoopGroup threads = createGroup(createHelperFactory("socket-" + threadName), SOCKET_THREAD_COUNT);
             group.terminationFuture()
                     .addListener(_ -> threads.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
             socketThreads = Stream.<io.netty.channel.EventLoop>generate(threads::next)
@@ -227,6 +232,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             group.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
         workers.shutdown();
+    }
+
+    private ThreadFactory createHelperFactory(String helperName) {
+        ThreadFactory normalFactory = createThreadFactory(helperName);
+        return task -> (isHelperPriorityLow ? ThreadPriority.createLowPriorityFactory(normalFactory) : normalFactory)
+                .newThread(task);
     }
 
     static ThreadFactory createThreadFactory(String threadName) {

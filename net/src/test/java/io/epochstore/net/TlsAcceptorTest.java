@@ -42,6 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,10 +133,14 @@ class TlsAcceptorTest {
         InetAddress busyAddress = InetAddress.ofLiteral("127.0.0.2");
         IntStream.range(0, 10).forEach(index -> queue.addConnection(busyAddress, index, 0));
         queue.addConnection(InetAddress.ofLiteral(HOST), 100, 0);
-        queue.removeConnection(busyAddress, 1);
 
         assertThat(LongStream.of(0, 0, 0, TIMEOUT.toNanos()).mapToObj(queue::removeNext))
-                .containsExactly(0, 100, 2, 9);
+                .containsExactly(0, 100, 1, 9);
+
+        queue.removeConnection(busyAddress, 2);
+        assertThat(Stream.generate(() -> queue.removeNext(0)).limit(6)).containsExactly(8, 7, 6, 5, 4, 3);
+        IntStream.range(0, 2).forEach(index -> queue.addConnection(busyAddress, index, 0));
+        assertThat(queue.removeNext(0)).isZero();
     }
 
     @Test
