@@ -15,9 +15,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/find-missing}. A full batch has 7 MB of JSON, so it is parsed and formatted off the loop. */
-record FindMissingHandler(EventLoop loop, BlobService service) implements HttpHandler {
+final class FindMissingHandler implements HttpHandler {
     /** Holds {@link Limits#MAX_BATCH_DIGESTS} digests, also with indentation. */
     static final int MAX_BODY_BYTES = 10 << 20;
+
+    /** Up to this size, about 100 digests, the two changes of thread would cost more than the work. */
+    private static final int MAX_ON_LOOP_BYTES = 8 << 10;
 
     /** Validated while it is parsed, so that a body of short strings cannot fill the heap. */
     record DigestText(Digest digest) {
@@ -31,16 +34,46 @@ record FindMissingHandler(EventLoop loop, BlobService service) implements HttpHa
 
     record FindMissingResponse(List<String> missing, List<String> undecided) {}
 
+    private record Batch(List<Digest> digests, Evidence evidence) {}
+
+    private final EventLoop loop;
+    private final BlobService service;
+
+    /** The object mapper's first use of a type would stall the loop. */
+    private volatile boolean isMapperInitialized;
+
+    FindMissingHandler(EventLoop loop, BlobService service) {
+        this.loop = loop;
+        this.service = service;
+    }
+
     @Override
     public void handleExchange(HttpExchange exchange) {
+        if (isMapperInitialized && exchange.getBody().length <= MAX_ON_LOOP_BYTES) {
+            Batch batch = parseBatch(exchange);
+            Runnable release = exchange.retainResources();
+            service.findMissing(batch.digests(), batch.evidence(), result -> {
+                release.run();
+                exchange.runGuarded(() -> sendResult(exchange, result));
+            });
+            return;
+        }
         var steps = new OffLoopExchange(loop, exchange);
         steps.runStep(() -> {
-            FindMissingRequest request = exchange.parseJsonBody(FindMissingRequest.class);
-            List<Digest> digests = extractDigests(request);
-            Evidence evidence = request.verify() ? Evidence.CONTENT : Evidence.INDEX;
+            Batch batch = parseBatch(exchange);
             return () -> service.findMissing(
-                    digests, evidence, result -> steps.runLastStep(() -> sendResult(exchange, result)));
+                    batch.digests(),
+                    batch.evidence(),
+                    result -> steps.runLastStep(() -> {
+                        sendResult(exchange, result);
+                        isMapperInitialized = true;
+                    }));
         });
+    }
+
+    private static Batch parseBatch(HttpExchange exchange) {
+        FindMissingRequest request = exchange.parseJsonBody(FindMissingRequest.class);
+        return new Batch(extractDigests(request), request.verify() ? Evidence.CONTENT : Evidence.INDEX);
     }
 
     private static List<Digest> extractDigests(FindMissingRequest request) {

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpExchange;
@@ -102,6 +103,7 @@ public final class Gateway implements AutoCloseable {
         Endpoint endpoint = config.nodeEndpoint();
         var loop = new NettyEventLoop(endpoint.name() + "-" + threadName, uncaughtExceptionHandler);
         loop.keepSocketsOnLoop();
+        loop.execute(isBulk ? ThreadPriority::lowerCurrentThread : TimeSlice::shortenSlice);
         Credentials credentials = config.credentials();
         var transport = new NettyTransport(
                 loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials());

@@ -14,6 +14,7 @@ import io.epochstore.net.security.Credentials;
 import io.epochstore.node.gateway.Gateway;
 import io.epochstore.node.gateway.GatewayConfig;
 import io.epochstore.node.gateway.LocalReplica;
+import io.epochstore.node.gateway.TimeSlice;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.store.LocalStore;
@@ -112,6 +113,7 @@ public final class NodeProcess implements AutoCloseable {
         if (credentials == null) {
             store.getStore().enableFileRanges();
         }
+        loop.execute(TimeSlice::shortenSlice);
         ReplicaHost replica = new ReplicaHost(loop, store.getStore());
         RpcServer rpcServer = resources.addResource(RpcServer.start(
                 loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), replica));
