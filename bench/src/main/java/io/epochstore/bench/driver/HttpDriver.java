@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,16 +49,18 @@ public final class HttpDriver implements BlobDriver {
     /**
      * Creates a driver that sends requests to the present elements of {@code urls}.
      *
+     * @param localAddress the source address of connections, or null for any
      * @param extraTimeout is added to the deadline of each operation, and to the stall timeout of each attempt
      */
     public HttpDriver(
             NettyEventLoop loop,
             Supplier<List<String>> urls,
             @Nullable DriverCredentials credentials,
+            @Nullable InetAddress localAddress,
             Duration extraTimeout) {
         this.extraTimeoutNanos = extraTimeout.toNanos();
         this.loop = loop;
-        this.gateways = new HttpGateways(loop, urls, credentials);
+        this.gateways = new HttpGateways(loop, urls, credentials, localAddress);
         this.authorization = credentials == null ? null : credentials.getAuthorizationHeader();
     }
 

@@ -7,6 +7,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,15 +30,21 @@ final class HttpGateways {
     private final NettyEventLoop loop;
     private final Supplier<List<String>> urls;
     private final @Nullable DriverCredentials credentials;
+    private final @Nullable InetSocketAddress localAddress;
     private final Map<String, Gateway> gatewaysByUrl = new HashMap<>();
     private final List<HttpConnection> connections = new ArrayList<>();
     private List<Gateway> gateways = List.of();
     private boolean isSweepScheduled;
 
-    HttpGateways(NettyEventLoop loop, Supplier<List<String>> urls, @Nullable DriverCredentials credentials) {
+    HttpGateways(
+            NettyEventLoop loop,
+            Supplier<List<String>> urls,
+            @Nullable DriverCredentials credentials,
+            @Nullable InetAddress localAddress) {
         this.loop = loop;
         this.urls = urls;
         this.credentials = credentials;
+        this.localAddress = localAddress == null ? null : new InetSocketAddress(localAddress, 0);
     }
 
     /** Returns the gateway for the next attempt, or null if no node is available. */
@@ -124,6 +132,7 @@ final class HttpGateways {
             connections.add(connection);
             Bootstrap bootstrap = new Bootstrap()
                     .group(loop.getNettyLoop())
+                    .localAddress(localAddress)
                     .channel(NettyEventLoop.getSocketChannelType())
                     .handler(new ChannelInitializer<>() {
                         @Override

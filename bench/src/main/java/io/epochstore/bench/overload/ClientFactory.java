@@ -17,6 +17,7 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Creates separate clients of a local cluster. Each has its own map, connections and TLS context, so none can resume the
+ * Creates separate clients of a local cluster. Each has its own address, map, connections and TLS context, so none can resume the
  * session of another. They share only event loops.
  */
 final class ClientFactory implements AutoCloseable {
@@ -139,13 +140,14 @@ final class ClientFactory implements AutoCloseable {
 
     private ClientInstance createHttpClient(NettyEventLoop loop, Duration extraTimeout, List<String> urls) {
         ClusterAccess access = createAccess();
-        BlobDriver driver = new HttpDriver(loop, () -> urls, access.credentials(), extraTimeout);
+        BlobDriver driver =
+                new HttpDriver(loop, () -> urls, access.credentials(), getNextClientAddress(), extraTimeout);
         return createInstance(loop, driver, access.createTransport(loop, null));
     }
 
     private ClientInstance createNativeClient(
             NettyEventLoop loop, Duration timeout, List<NodeInfo> seeds, UnaryOperator<Transport> decorator) {
-        Transport transport = decorator.apply(createAccess().createTransport(loop, null));
+        Transport transport = decorator.apply(createAccess().createTransport(loop, getNextClientAddress()));
         ClientConfig config = new ClientConfig(
                 seeds.stream().map(NodeInfo::endpoint).toList(),
                 timeout,
@@ -156,6 +158,11 @@ final class ClientFactory implements AutoCloseable {
 
     private ClientInstance createInstance(NettyEventLoop loop, BlobDriver driver, Transport transport) {
         return new ClientInstance(clientCount++, loop, new CountingDriver(driver, pendingCount), transport);
+    }
+
+    /** With one source address for 10,000 clients, the search for a free port takes 40% of the generator's CPU time. */
+    private InetAddress getNextClientAddress() {
+        return InetAddress.ofLiteral("127.1.%d.%d".formatted(clientCount / 250, 1 + clientCount % 250));
     }
 
     private Stream<String> streamUrls() {

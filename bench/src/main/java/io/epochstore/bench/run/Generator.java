@@ -76,7 +76,7 @@ public final class Generator implements AutoCloseable {
         Transport transport =
                 access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
         BlobDriver driver = protocol == Protocol.HTTP
-                ? new HttpDriver(loop, () -> listGatewayUrls(index), access.credentials(), Duration.ZERO)
+                ? new HttpDriver(loop, () -> listGatewayUrls(index), access.credentials(), null, Duration.ZERO)
                 : new NativeDriver(
                         loop,
                         transport,

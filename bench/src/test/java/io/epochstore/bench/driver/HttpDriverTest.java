@@ -39,7 +39,7 @@ class HttpDriverTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleExchange);
         server.start();
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
-        driver = new HttpDriver(loop, () -> List.of(url), null, Duration.ZERO);
+        driver = new HttpDriver(loop, () -> List.of(url), null, null, Duration.ZERO);
     }
 
     @AfterEach

@@ -58,7 +58,7 @@ class GeneratorLagTest {
     void shedsTheBacklogOfTheHttpDriverAndCountsItAsFailed() {
         RunClock clock = RunClock.createStartingIn(0);
         OperationRunner runner = new OperationRunner(
-                createContext(new HttpDriver(loop, List::of, null, Duration.ZERO)), 0, clock, recorder);
+                createContext(new HttpDriver(loop, List::of, null, null, Duration.ZERO)), 0, clock, recorder);
 
         ClosedLoop.waitForAll(List.of(ClosedLoop.startTasks(
                 loop,
