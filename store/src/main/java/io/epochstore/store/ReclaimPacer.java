@@ -2,25 +2,44 @@ package io.epochstore.store;
 
 import java.util.concurrent.TimeUnit;
 
-/** Spaces the steps of reclamation, and holds them back while a removal is not durable. */
+/**
+ * Spaces the steps of reclamation, and holds them back while a removal is not durable. A slow step shows that the disk is
+ * busy, or that freeing blocks is costly on it, so the pause grows with the step's duration.
+ */
 final class ReclaimPacer {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int PAUSE_PER_STEP_DURATION = 3;
+    private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StoreContext context;
     private final BackgroundSaver checkpointSaver;
+    private long stepStartNanos;
 
     ReclaimPacer(StoreContext context, BackgroundSaver checkpointSaver) {
         this.context = context;
         this.checkpointSaver = checkpointSaver;
     }
 
+    /** As {@link #scheduleStep}, but without a pause, since no step precedes it. */
+    void scheduleFirstStep(Runnable step) {
+        context.loop().schedule(0, () -> runStep(step));
+    }
+
     /**
-     * Runs {@code step} after the time that {@code spentBytes} take at the policy's rate. When it runs, recovery would
-     * list no copy that the index does not. It never runs once the store has failed or is closing.
+     * Ends the running step, and runs {@code step} after at least the time that {@code spentBytes} take at the policy's
+     * rate. When it runs, recovery would list no copy that the index does not. It never runs once the store has failed or
+     * is closing.
      */
     void scheduleStep(long spentBytes, Runnable step) {
         long bytesPerSecond = context.options().reclaimPolicy().bytesPerSecond();
-        context.loop().schedule((long) (1e9 * spentBytes / bytesPerSecond), () -> runStep(step));
+        long pauseNanos = Math.max((long) (1e9 * spentBytes / bytesPerSecond), computeYieldNanos());
+        context.loop().schedule(pauseNanos, () -> runStep(step));
+    }
+
+    /** Returns 0 on a nearly full disk, where writes need the space more than the disk's time. */
+    private long computeYieldNanos() {
+        long stepNanos = context.loop().readNanos() - stepStartNanos;
+        return context.space().isLow() ? 0 : Math.min(PAUSE_PER_STEP_DURATION * stepNanos, MAX_YIELD_NANOS);
     }
 
     private void runStep(Runnable step) {
@@ -28,6 +47,7 @@ final class ReclaimPacer {
             return;
         }
         if (checkpointSaver.isSaved(context.index().getRemovalVersion())) {
+            stepStartNanos = context.loop().readNanos();
             step.run();
         } else {
             context.loop().schedule(RETRY_NANOS, () -> runStep(step));

@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.index.PartitionLog;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Reclaimer {
     private static final int MAX_STEP_COPIES = 2048;
     private static final int MAX_STEP_FILES = 8;
+    private static final int MAX_STEP_FREED_BYTES = 2 << 20;
     private static final int DELETION_CHARGE_BYTES = 64 << 10;
 
     /** Releases come in bursts. Waiting for the end of one avoids moving blobs that are about to be released. */
@@ -92,7 +95,7 @@ final class Reclaimer {
         }
         if (!isRunning && (!removals.isEmpty() || context.segments().peekDirtySegment() != null)) {
             isRunning = true;
-            pacer.scheduleStep(0, this::runJob);
+            pacer.scheduleFirstStep(this::runJob);
         }
     }
 
@@ -114,7 +117,7 @@ final class Reclaimer {
                 // Sealing, or the next recovery, marks it dirty again.
                 pacer.scheduleStep(0, this::runJob);
             } else if (segment.liveBytes == 0) {
-                deleteSegment(segment);
+                deallocateSegment(segment, 0);
             } else {
                 new SegmentCleanup(context, commits, pacer, segment, getCompactionThreshold(), this::runJob).start();
             }
@@ -144,6 +147,30 @@ final class Reclaimer {
                 context.space().recordDeallocation(copy.getDiskBytes());
             }
         });
+    }
+
+    /**
+     * Frees the blocks of a dead segment from {@code position} on, a step at a time, and then deletes it. A file system that
+     * discards freed blocks would stall every commit on its device if a whole segment were freed at once.
+     */
+    private void deallocateSegment(Segment segment, long position) {
+        if (segment.sizeBytes - position <= MAX_STEP_FREED_BYTES
+                || context.space().isLow()
+                || context.options().reclaimPolicy().holeAlignmentBytes() == 0) {
+            deleteSegment(segment);
+            return;
+        }
+        DiskTasks.Task<Boolean> punching = () -> {
+            try (DiskFile file = context.disk().openOrCreateFile(FileNames.formatSegment(segment.id))) {
+                return file.punchHole(position, MAX_STEP_FREED_BYTES);
+            }
+        };
+        Consumer<Boolean> continuation = isPunched -> {
+            long nextPosition = isPunched ? position + MAX_STEP_FREED_BYTES : segment.sizeBytes;
+            pacer.scheduleStep(DELETION_CHARGE_BYTES, () -> deallocateSegment(segment, nextPosition));
+        };
+        context.tasks()
+                .submit(context.executors().background(), punching, continuation, _ -> continuation.accept(false));
     }
 
     private void deleteSegment(Segment segment) {

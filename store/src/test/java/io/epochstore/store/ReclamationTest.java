@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.CopyState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Release, reclamation and the full disk. */
 final class ReclamationTest {
     private static final int SIZE = 1000;
+    private static final int STEP_BYTES = 2 << 20;
 
     private final StoreFixture fixture = new StoreFixture(
             1, StoreFixture.deriveOptions(StoreFixture.TINY, 16 << 10, StoreFixture.TINY.reclaimPolicy()));
@@ -57,6 +63,40 @@ final class ReclamationTest {
 
         assertThat(bytesAfterRelease - initialBytes).isLessThan(initialBytes / 10);
         assertThat(fixture.disk.getWrittenBytes() - bytesAfterRelease).isLessThan(2000);
+    }
+
+    @Test
+    void freesDeadSegmentInSteps() {
+        fillLargeSegment();
+        IntStream.range(0, StoreFixture.PARTITION_COUNT).forEach(fixture.store::releasePartition);
+
+        while (!fixture.listFiles(".segment").isEmpty()) {
+            assertThat(awaitFreedBytes()).isLessThanOrEqualTo(STEP_BYTES + (16 << 10));
+        }
+    }
+
+    @ParameterizedTest(name = "losesPower={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsCompactedBlobsAfterCrashWithPartlyFreedSegment(boolean losesPower) {
+        // No hole of this alignment fits between the live records, so they are moved.
+        fixture.options = StoreFixture.deriveOptions(
+                fixture.options, fixture.options.segmentBytes(), new ReclaimPolicy(STEP_BYTES, 0.2, 64 << 20));
+        List<TestBlob> blobs = fillLargeSegment();
+        String segmentName = fixture.listFiles(".segment").getFirst();
+        fixture.store.releasePartition(0);
+        fixture.store.releasePartition(1);
+        fixture.scheduler.runUntil(() -> startsWithHole(segmentName), Duration.ofSeconds(30));
+
+        if (losesPower) {
+            fixture.disk.losePower();
+        }
+        fixture.restart();
+
+        assertThat(fixture.listFiles(".segment")).contains(segmentName);
+        assertThat(blobs).allMatch(blob -> fixture.isReadable(blob) == (blob.getPartition() >= 2));
+        fixture.runForSeconds(10);
+        assertThat(fixture.listFiles(".segment")).doesNotContain(segmentName);
+        assertThat(fixture.store.getStatus().damagedBlobCount()).isZero();
     }
 
     @Test
@@ -109,5 +149,30 @@ final class ReclamationTest {
         fixture.runForSeconds(30);
         assertThat(fixture.writeBlob(refused)).isEqualTo(WriteResult.OK);
         assertThat(fixture.store.getStatus().hasFailed()).isFalse();
+    }
+
+    private List<TestBlob> fillLargeSegment() {
+        fixture.options = StoreFixture.deriveOptions(fixture.options, 4 * STEP_BYTES, fixture.options.reclaimPolicy());
+        fixture.restart();
+        return fixture.storeBlobs(128, STEP_BYTES / 32);
+    }
+
+    /** Runs until the disk's allocated bytes decrease, and returns by how many. */
+    private long awaitFreedBytes() {
+        long initialBytes = fixture.disk.getAllocatedBytes();
+        assertThat(fixture.scheduler.runUntil(
+                        () -> fixture.disk.getAllocatedBytes() < initialBytes, Duration.ofSeconds(30)))
+                .isTrue();
+        return initialBytes - fixture.disk.getAllocatedBytes();
+    }
+
+    private boolean startsWithHole(String fileName) {
+        byte[] header = new byte[RecordFormat.HEADER_BYTES];
+        try (DiskFile file = fixture.disk.openFile(fileName)) {
+            file.read(0, header);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Arrays.equals(header, new byte[header.length]);
     }
 }
