@@ -2,9 +2,11 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Limits how many partitions copy data in bulk at once. That bounds memory, and completes partitions one after another
@@ -13,34 +15,57 @@ import java.util.Set;
 final class BackfillSlots {
     private static final int SLOT_COUNT = 8;
 
-    /** In order of arrival, which breaks ties. */
-    private final Set<PartitionSync> candidates = new LinkedHashSet<>();
+    /** {@code sequence} is the order of arrival, which breaks ties. */
+    private record Candidate(PartitionSync partition, int liveCopies, long sequence) {
+        boolean isUrgent() {
+            return liveCopies < ReplicaSet.WRITE_QUORUM;
+        }
+    }
 
+    private final Map<PartitionSync, Candidate> candidates = new HashMap<>();
+    private final NavigableSet<Candidate> queue =
+            new TreeSet<>(Comparator.comparingInt(Candidate::liveCopies).thenComparingLong(Candidate::sequence));
     private List<PartitionSync> holders = List.of();
+    private long nextSequence;
 
     /** Whether {@code partition} has asked for a slot and has none. */
     boolean isWaiting(PartitionSync partition) {
-        return candidates.contains(partition) && !holders.contains(partition);
+        return candidates.containsKey(partition) && !holders.contains(partition);
     }
 
     void addCandidate(PartitionSync partition) {
-        candidates.add(partition);
+        if (!candidates.containsKey(partition)) {
+            enqueueCandidate(partition, nextSequence++);
+        }
     }
 
     boolean removeCandidate(PartitionSync partition) {
-        return candidates.remove(partition);
+        Candidate candidate = candidates.remove(partition);
+        return candidate != null && queue.remove(candidate);
+    }
+
+    /** Must be called when the live copies of {@code partition} may have changed. */
+    void refreshPriority(PartitionSync partition) {
+        Candidate candidate = candidates.get(partition);
+        if (candidate != null) {
+            queue.remove(candidate);
+            enqueueCandidate(partition, candidate.sequence());
+        }
     }
 
     /** Assigns the slots again, and returns their holders. */
     List<PartitionSync> assignSlots() {
-        int fewestCopies =
-                candidates.stream().mapToInt(PartitionSync::getLiveCopies).min().orElse(0);
-        holders = candidates.stream()
-                .filter(partition ->
-                        fewestCopies >= ReplicaSet.WRITE_QUORUM || partition.getLiveCopies() < ReplicaSet.WRITE_QUORUM)
-                .sorted(Comparator.comparingInt(PartitionSync::getLiveCopies))
+        holders = queue.stream()
                 .limit(SLOT_COUNT)
+                .filter(candidate -> candidate.isUrgent() == queue.first().isUrgent())
+                .map(Candidate::partition)
                 .toList();
         return holders;
+    }
+
+    private void enqueueCandidate(PartitionSync partition, long sequence) {
+        var candidate = new Candidate(partition, partition.getLiveCopies(), sequence);
+        candidates.put(partition, candidate);
+        queue.add(candidate);
     }
 }

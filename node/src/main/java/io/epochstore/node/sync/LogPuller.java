@@ -145,6 +145,7 @@ final class LogPuller {
                         key -> new PartitionSync(partition, view.getSelf().id(), map.getAssignment(partition)));
                 if (sync.update(map)) {
                     context.store().retainCursors(partition, sync::needsCursor);
+                    slots.refreshPriority(sync);
                     changed.add(sync);
                 }
                 if (isNew
