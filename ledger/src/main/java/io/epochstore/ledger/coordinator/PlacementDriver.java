@@ -32,7 +32,7 @@ final class PlacementDriver {
     private final BatchTrigger trigger;
     private final LossFence lossFence;
     private boolean isWaitingForGate;
-    private BitSet liveness = new BitSet();
+    private BitSet evidence = new BitSet();
 
     PlacementDriver(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
@@ -46,17 +46,19 @@ final class PlacementDriver {
         trigger.requestRun();
     }
 
-    /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate. */
+    /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a retire. */
     void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
-        BitSet newLiveness = new BitSet();
+        BitSet newEvidence = new BitSet();
         observations.forEach((nodeId, observed) -> {
-            newLiveness.set(2 * nodeId, observed.isResponsive());
-            newLiveness.set(2 * nodeId + 1, observed.isSilent());
+            newEvidence.set(3 * nodeId, observed.isResponsive());
+            newEvidence.set(3 * nodeId + 1, observed.isSilent());
+            newEvidence.set(
+                    3 * nodeId + 2, ledger.getMap().getNode(nodeId).isRetiring() && observed.hasConfirmedHoldings(0));
         });
-        if (isWaitingForGate || !newLiveness.equals(liveness)) {
+        if (isWaitingForGate || !newEvidence.equals(evidence)) {
             requestPlan();
         }
-        liveness = newLiveness;
+        evidence = newEvidence;
     }
 
     private boolean startPlan(Runnable onFinished) {

@@ -22,6 +22,9 @@ final class ReportBatcher {
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** How long the reports of releases may wait for a batch that is needed anyway. */
+    private static final long RELEASE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** Bounds what a slow client can add to each wave of a drain or repair. */
     private static final long MAX_PAUSE_MICROS = TimeUnit.SECONDS.toMicros(3);
 
@@ -46,12 +49,14 @@ final class ReportBatcher {
     private final HeartbeatTable heartbeats;
     private final BatchTrigger trigger;
     private final NavigableMap<Integer, Pending> pendingByNodeId = new TreeMap<>();
+    private long lastBatchNanos;
 
     ReportBatcher(EventLoop loop, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
         trigger = new BatchTrigger(loop, GATHER_NANOS, MIN_INTERVAL_NANOS, this::submitBatch);
+        lastBatchNanos = loop.readNanos() - RELEASE_INTERVAL_NANOS;
     }
 
     void addReports(LedgerRequest.Heartbeat heartbeat) {
@@ -70,7 +75,19 @@ final class ReportBatcher {
         }
         pending.holderReports().clear();
         pending.holderReports().addAll(heartbeat.holderReports());
-        trigger.requestRun();
+        if (isUrgent(heartbeat) || loop.readNanos() - lastBatchNanos >= RELEASE_INTERVAL_NANOS) {
+            trigger.requestRun();
+        }
+    }
+
+    /**
+     * A map that still lists a former holder is safe, so a release needs no epoch of its own. The exception is a node's last,
+     * which completes its retire.
+     */
+    private static boolean isUrgent(LedgerRequest.Heartbeat heartbeat) {
+        return !heartbeat.reports().isEmpty()
+                || heartbeat.statistics().blobCount() == 0
+                || heartbeat.holderReports().stream().anyMatch(LedgerRequest.HolderReport::isHeld);
     }
 
     private boolean submitBatch(Runnable onFinished) {
@@ -97,6 +114,7 @@ final class ReportBatcher {
         if (!pendingByNodeId.isEmpty()) {
             trigger.requestRun();
         }
+        lastBatchNanos = loop.readNanos();
         ledger.submitCommand(
                 new Command.ApplyReports(loop.readWallClockMillis(), batch),
                 _ -> loop.schedule(computePauseNanos(), onFinished));

@@ -86,7 +86,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         List<Digest> unavailableDigests = List.of();
         boolean canSync = true;
         boolean canRelease = true;
+        int maxReleasesPerHeartbeat = Integer.MAX_VALUE;
         int heartbeatCount;
+        long blobCount;
         long usedBytes = 1;
         long movedBytes;
         long writeRetryMicros;
@@ -257,7 +259,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 suspectedIds,
                 reports,
                 new NodeStatistics(
-                        0,
+                        node.blobCount,
                         node.usedBytes,
                         node.freeBytes,
                         node.damagedPartitions.size(),
@@ -285,13 +287,15 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         NodeInfo info = map.getNode(node.registration.nodeId());
         boolean canRelease = node.canRelease && (info.state() == NodeState.ACTIVE || info.isRetiring());
         List<LedgerRequest.HolderReport> reports = new ArrayList<>();
+        int releaseCount = 0;
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             Assignment assignment = map.getAssignment(partition);
             if (assignment.isFullHolder(info.id())) {
                 node.heldPartitions.set(partition);
             } else if (canRelease
                     && assignment.isSettled()
-                    && assignment.formerHolderIds().contains(info.id())) {
+                    && assignment.formerHolderIds().contains(info.id())
+                    && (!node.heldPartitions.get(partition) || releaseCount++ < node.maxReleasesPerHeartbeat)) {
                 node.heldPartitions.clear(partition);
                 reports.add(new LedgerRequest.HolderReport(partition, map.epoch(), false));
             }
