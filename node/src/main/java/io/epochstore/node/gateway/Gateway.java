@@ -102,6 +102,7 @@ public final class Gateway implements AutoCloseable {
     private HttpServer.Worker startWorker(String threadName, boolean isBulk) {
         Endpoint endpoint = config.nodeEndpoint();
         var loop = new NettyEventLoop(endpoint.name() + "-" + threadName, uncaughtExceptionHandler);
+        loop.lowerHelperPriority();
         loop.keepSocketsOnLoop();
         loop.execute(isBulk ? ThreadPriority::lowerCurrentThread : TimeSlice::shortenSlice);
         Credentials credentials = config.credentials();

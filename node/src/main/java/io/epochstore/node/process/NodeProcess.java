@@ -56,6 +56,7 @@ public final class NodeProcess implements AutoCloseable {
         this.config = config;
         resources = new ResourceStack(config.name());
         loop = resources.addResource(new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException));
+        loop.lowerHelperPriority();
     }
 
     /**
