@@ -129,12 +129,22 @@ class DuplicateWriteTest extends NodeTestBase {
         uploadLargeBlob(1);
         damageCopy(0, LARGE_CONTENT, Damage.CORRUPT);
         diskLatency = Duration.ofMillis(200);
-        long nextEpoch = epoch + 1;
-        ledger.publishDelta(new MapDelta(
-                nextEpoch, List.of(), List.of(), List.of(), null, List.of(new LostDigest(LARGE_DIGEST, nextEpoch)), 0));
-        waitUntil(() -> nodes.getFirst().getReportedEpoch() == nextEpoch);
+        long nextEpoch = declareLoss(LARGE_DIGEST);
 
         assertFailure(call(0, new Commit(nextEpoch, LARGE_DIGEST, 0, epoch)), ErrorCode.CONTENT_NEEDED);
+    }
+
+    @Test
+    void existenceCheckDoesNotAcknowledgeACopyThatIsDeclaredLost() {
+        call(0, new Put(epoch, DIGEST, CONTENT));
+        scheduler.runFor(Duration.ofSeconds(3));
+        damageCopy(0, CONTENT, Damage.UNREADABLE);
+        diskLatency = Duration.ofSeconds(1);
+        long nextEpoch = declareLoss(DIGEST);
+
+        Response response = call(0, new CheckDigests(nextEpoch, List.of(DIGEST), false));
+
+        assertThat(((Response.Holdings) response).holdings()).containsExactly(Holding.HELD);
     }
 
     @Test
@@ -204,6 +214,15 @@ class DuplicateWriteTest extends NodeTestBase {
             case UNREADABLE -> disk.failReadsOfBlob(digest, content);
         };
         assertThat(hasCopy).isTrue();
+    }
+
+    /** Returns the declaration's epoch, once the first node has adopted it. */
+    private long declareLoss(Digest digest) {
+        long nextEpoch = ledger.getEpoch() + 1;
+        ledger.publishDelta(new MapDelta(
+                nextEpoch, List.of(), List.of(), List.of(), null, List.of(new LostDigest(digest, nextEpoch)), 0));
+        waitUntil(() -> nodes.getFirst().getReportedEpoch() == nextEpoch);
+        return nextEpoch;
     }
 
     private Response uploadLargeBlob(long uploadId) {

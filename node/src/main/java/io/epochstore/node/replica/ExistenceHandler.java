@@ -75,6 +75,9 @@ public final class ExistenceHandler {
     private boolean mayAcknowledge(long epoch, Digest digest, boolean hasLease) {
         return context.view().isAtLeast(epoch)
                 && WriteHandler.isWritableReplica(context.view(), digest)
+                // A copy that is declared lost may be discarded, unless a verification exempts it.
+                && (context.view().getMap().lostDigests().isEmpty()
+                        || !context.store().isDeclaredLost(digest))
                 && (hasLease || leasedCopies.containsCopy(digest));
     }
 }
