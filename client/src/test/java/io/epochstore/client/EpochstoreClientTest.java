@@ -203,7 +203,10 @@ class EpochstoreClientTest {
             };
             NettyEventLoop loop = failingClient.listLoops().getFirst().eventLoop();
 
-            loop.execute(isThrownOnWorker ? () -> loop.offload(task, _ -> {}) : task::get);
+            loop.execute(
+                    isThrownOnWorker
+                            ? () -> loop.offload(task, _ -> {})
+                            : () -> assertThat(task.get()).isNull());
 
             assertThat(pending)
                     .failsWithin(Duration.ofSeconds(20))
