@@ -72,7 +72,7 @@ public final class ServerOptions {
     }
 
     /** Applies {@code --server-cpus} to this process, and returns the number of CPUs that the generator can count on. */
-    public int confineGenerator(Supervisor supervisor) throws IOException, InterruptedException {
+    public int confineGenerator(Supervisor supervisor) throws IOException {
         int cpuCount = cpuList == null ? 0 : CpuAffinity.confineToOtherCpus(CpuAffinity.parseCpuList(cpuList));
         if (cpuList != null && cpuCount == 0) {
             supervisor.logProgress("warning: --server-cpus leaves no CPU, so the generator shares the servers' CPUs");

@@ -31,7 +31,7 @@ final class InterferenceScenario {
     private final List<LoadSeries> baselines = new ArrayList<>();
     private final Map<String, LoadSeries> seriesByPeriod = new LinkedHashMap<>();
 
-    InterferenceScenario(ScenarioContext context) throws IOException, InterruptedException {
+    InterferenceScenario(ScenarioContext context) throws IOException {
         this.context = context;
         options = context.options();
         factory = context.clients();
@@ -80,7 +80,7 @@ final class InterferenceScenario {
     }
 
     /** Otherwise their latency includes waits for the generator's other threads. {@link ScenarioRun} undoes this. */
-    private static void reserveCpu(List<ClientInstance> clients) throws IOException, InterruptedException {
+    private static void reserveCpu(List<ClientInstance> clients) throws IOException {
         BitSet otherCpus = CpuAffinity.readAllowedCpus();
         if (otherCpus.cardinality() > 1) {
             BitSet reservedCpus = new BitSet();

@@ -12,8 +12,9 @@ import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Keeps the generator off the servers' CPUs. Needs Linux and {@code taskset}. */
+/** Keeps the generator off the servers' CPUs. Needs Linux. */
 public final class CpuAffinity {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
     private static final String STATUS_KEY = "Cpus_allowed_list:";
@@ -50,7 +51,7 @@ public final class CpuAffinity {
     }
 
     /** Confines all threads of this process to its CPUs outside {@code serverCpus}, and returns their number, or 0. */
-    public static int confineToOtherCpus(BitSet serverCpus) throws IOException, InterruptedException {
+    public static int confineToOtherCpus(BitSet serverCpus) throws IOException {
         BitSet cpus = readAllowedCpus();
         cpus.andNot(serverCpus);
         if (!cpus.isEmpty()) {
@@ -60,16 +61,16 @@ public final class CpuAffinity {
     }
 
     /** Confines all threads of this process. New threads inherit the CPUs of their creator. */
-    public static void confineProcess(BitSet cpus) throws IOException, InterruptedException {
-        String pid = Long.toString(ProcessHandle.current().pid());
-        ProcessBuilder taskset = new ProcessBuilder(
-                        "taskset", "--all-tasks", "--pid", "--cpu-list", formatCpuList(cpus), pid)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-        // Twice, because a thread that starts or ends during one pass is missed or fails it.
-        int firstExitCode = taskset.start().waitFor();
-        if (taskset.start().waitFor() != 0 && firstExitCode != 0) {
-            throw new BenchException("taskset cannot confine the generator to CPUs %s", formatCpuList(cpus));
+    public static void confineProcess(BitSet cpus) throws IOException {
+        // Twice, because one pass misses a thread that starts during it.
+        for (int pass = 0; pass < 2; pass++) {
+            try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+                tasks.forEach(task ->
+                        confineThread(Integer.parseInt(task.getFileName().toString()), cpus));
+            }
+        }
+        if (!readAllowedCpus().equals(cpus)) {
+            throw new BenchException("cannot confine the generator to CPUs %s", formatCpuList(cpus));
         }
     }
 
