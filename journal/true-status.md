@@ -43,6 +43,17 @@ The first version counted a full home as no copy when it decided about urgent ba
 partitions instead of 256, and freed no space. A full home now counts unless another home is absent, and a partition that leaves one full home
 leaves all of them; the same test copies 249.
 
+After 3 nodes were added to 3 full ones, a partition sometimes still moved when `add` was done and the cluster had settled. The guess was
+that fullness flaps around its 1%. The history of three runs on real processes (64 partitions, 24 MiB a node) showed one flap, and two other causes:
+
+- A full node was weighted by its content plus its free space. A release lowers the content at once, and frees space only with its compaction.
+  So the target fell from 32 partitions to between 15 and 20, the node released more, and all of it moved back afterwards: 331 rebalancing moves
+  in one run, where 96 are needed. The returns filled the new nodes with released blobs, which lowered their targets in turn. Nodes now report
+  their allocated space. Adding only the reclaimable bytes would leave out headers and reservations, and a target that is off by 0.05
+  moves a partition of a node at the edge of its tolerance.
+- `add` was done between two substitutions in one run, when the new nodes were the home of nothing. The plan was empty because every
+  gate awaited a heartbeat, and partitions with substitutes count as unable to settle. A gate that a responsive node can open now defers the end.
+
 ## Advice
 
 Repeating the admission rules in the health checks would let the two drift apart. The checks run the state machine on the request instead, with the

@@ -254,7 +254,7 @@ public final class LedgerFixture {
                     true,
                     List.of(),
                     List.of(),
-                    new NodeStatistics(0, usedBytes, freeBytes, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0),
+                    new NodeStatistics(0, usedBytes, freeBytes, usedBytes, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0),
                     null,
                     List.of(),
                     List.of(),

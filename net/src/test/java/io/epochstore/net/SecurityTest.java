@@ -227,7 +227,7 @@ class SecurityTest {
     void nodeCertificateCannotCallAsAnotherNode() throws Exception {
         ClientCredentials owner = authority.issueCredentials("node-2").getPeerCredentials();
         var profile = new NodeProfile(new Endpoint("node-2", HOST, 1), "", "rack", "host", 1);
-        var statistics = new NodeStatistics(0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
+        var statistics = new NodeStatistics(0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
         for (Request request : List.of(
                 new LedgerRequest.Register(CLUSTER_ID, profile, CLUSTER_ID, CLUSTER_ID, 0),
                 new LedgerRequest.Heartbeat(

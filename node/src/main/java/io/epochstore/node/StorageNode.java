@@ -205,6 +205,7 @@ public final class StorageNode implements RequestHandler {
                 status.blobCount(),
                 status.usedBytes(),
                 status.freeBytes(),
+                status.allocatedBytes(),
                 status.damagedBlobCount(),
                 sync.getMovedBytes(),
                 (int) backfill.getCount(),

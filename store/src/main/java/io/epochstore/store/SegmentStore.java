@@ -360,6 +360,7 @@ public final class SegmentStore implements BlobStore {
                 totals.blobCount(),
                 totals.byteCount(),
                 context.space().getFreeBytes(),
+                context.space().getAllocatedAndReservedBytes(),
                 reclaimer.computeReclaimableBytes(),
                 totals.damagedCount(),
                 context.tasks().hasFailed(),

@@ -23,6 +23,10 @@ final class SpaceAccount {
         return availableBytes <= availableBytesAtRefusal ? 0 : availableBytes;
     }
 
+    long getAllocatedAndReservedBytes() {
+        return allocatedBytes + reservedBytes;
+    }
+
     boolean tryReserve(long byteCount) {
         long availableBytes = getAvailableBytes();
         if (byteCount <= availableBytes) {
@@ -59,6 +63,6 @@ final class SpaceAccount {
 
     private long getAvailableBytes() {
         long limitBytes = Math.min(options.capacityBytes(), fileSystemLimitBytes - options.getReserveBytes());
-        return Math.max(0, limitBytes - allocatedBytes - reservedBytes);
+        return Math.max(0, limitBytes - getAllocatedAndReservedBytes());
     }
 }

@@ -132,6 +132,19 @@ final class ReclamationTest {
     }
 
     @Test
+    void reportsReleasedBlobsAsAllocatedUntilTheyAreReclaimed() {
+        fixture.options = fixture.options.withCapacityBytes(100_000);
+        fixture.restart();
+        fixture.storeBlobs(10, SIZE);
+
+        fixture.store.releasePartition(0);
+
+        StoreStatus status = fixture.store.getStatus();
+        assertThat(status.usedBytes()).isLessThan(10L * SIZE);
+        assertThat(status.allocatedBytes() + status.freeBytes()).isEqualTo(100_000);
+    }
+
+    @Test
     void opensReadsAndReclaimsWithoutOneFreeByte() {
         List<TestBlob> blobs = fixture.storeBlobs(400, SIZE);
         fixture.runForSeconds(2);

@@ -5,6 +5,7 @@ package io.epochstore.core.message;
  *
  * @param usedBytes the content bytes of its blobs
  * @param freeBytes the bytes that it can still accept; 0 when it is full
+ * @param allocatedBytes the disk space that it takes or has reserved, which includes released blobs until their compaction
  * @param movedBytes the bytes fetched for backfill and repair, which excludes third copies of new writes
  * @param backfillPartitionCount the partitions for which it is copying data
  * @param minBackfillLiveCopies the fewest live copies among those partitions, or 3 if there are none
@@ -16,6 +17,7 @@ public record NodeStatistics(
         long blobCount,
         long usedBytes,
         long freeBytes,
+        long allocatedBytes,
         long damagedBlobCount,
         long movedBytes,
         int backfillPartitionCount,

@@ -36,7 +36,7 @@ public record NodeObservation(
 
     private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final NodeStatistics NO_STATISTICS =
-            new NodeStatistics(0, 0, 0, 0, 0, 0, ReplicaSet.SIZE, 0, 0, 0, 0, 0, 0, 0);
+            new NodeStatistics(0, 0, 0, 0, 0, 0, 0, ReplicaSet.SIZE, 0, 0, 0, 0, 0, 0, 0);
 
     /** Returns the nodes that suspect each node, by the suspect's ID. */
     public static Map<Integer, List<Integer>> collectAccusers(NavigableMap<Integer, NodeObservation> nodes) {

@@ -100,13 +100,16 @@ final class Topology {
         return Objects.requireNonNull(indexes.get(key));
     }
 
-    /** Free space changes with every write, so it counts only when the disk turns out smaller than its capacity. */
+    /**
+     * Free space changes with every write, so it counts only when the disk turns out smaller than its capacity. Released
+     * blobs count toward the disk's size until their compaction. Otherwise each release would lower the target, and cause the next.
+     */
     private static double computeWeight(NodeProfile profile, NodeObservation observation) {
         NodeStatistics statistics = observation.getStatistics();
-        double usableBytes = statistics.getUsableBytes();
-        boolean isNearlyFull =
-                observation.isResponsive() && statistics.freeBytes() <= NEARLY_FULL_FRACTION * usableBytes;
-        return isNearlyFull ? Math.clamp(usableBytes, 1, (double) profile.capacityBytes()) : profile.capacityBytes();
+        double diskBytes = (double) statistics.allocatedBytes() + statistics.freeBytes();
+        boolean isNearlyFull = observation.isResponsive()
+                && statistics.freeBytes() <= NEARLY_FULL_FRACTION * statistics.getUsableBytes();
+        return isNearlyFull ? Math.clamp(diskBytes, 1, (double) profile.capacityBytes()) : profile.capacityBytes();
     }
 
     /** Divides the copies among the racks, each rack's among its hosts, and each host's among its nodes. */

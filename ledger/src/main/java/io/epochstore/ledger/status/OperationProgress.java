@@ -13,9 +13,11 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** What remains of an active operation and what holds it up, derived from the state and the heartbeats. */
 public final class OperationProgress {
@@ -137,9 +139,24 @@ public final class OperationProgress {
     private boolean isBalanceFinal() {
         return !MassFailure.isPresent(map)
                 && state.streamUnsettled().noneMatch(this::canSettle)
+                && !isGateAboutToOpen()
                 && map.nodes().stream()
                         .filter(NodeInfo::canJoinSet)
                         .allMatch(node -> observation.isResponsive(node.id()));
+    }
+
+    /** Whether a partition's next move waits only for a heartbeat (P4), as it does after a full member got its substitute. */
+    private boolean isGateAboutToOpen() {
+        Map<Integer, Long> adoptedEpochs = observation.collectAdoptedEpochs();
+        return state.partitionIndex()
+                .streamIrregular()
+                .mapToObj(state.partitionRecords()::get)
+                .anyMatch(record -> {
+                    ReplicaSet gate = record.gate();
+                    return gate != null
+                            && gate.listNodeIds().stream().anyMatch(observation::isResponsive)
+                            && !ReplacementGate.isOpen(map, record, adoptedEpochs);
+                });
     }
 
     private boolean isPending(int partition) {

@@ -90,6 +90,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         int heartbeatCount;
         long blobCount;
         long usedBytes = 1;
+        long reclaimableBytes;
         long movedBytes;
         long writeRetryMicros;
         long freeBytes = LedgerFixture.CAPACITY_BYTES;
@@ -262,6 +263,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                         node.blobCount,
                         node.usedBytes,
                         node.freeBytes,
+                        node.usedBytes + node.reclaimableBytes,
                         node.damagedPartitions.size(),
                         node.movedBytes,
                         0,

@@ -3,7 +3,10 @@ package io.epochstore.ledger.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
+import io.epochstore.ledger.state.PartitionRecord;
+import io.epochstore.ledger.view.NodeView;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,47 @@ class FullnessTest {
         fixture.runSeconds(5);
 
         assertThat(fixture.getState().getEpoch()).isEqualTo(expectedEpoch);
+    }
+
+    @Test
+    void fullNodeKeepsItsTargetWhileReleasedBlobsAwaitCompaction() {
+        fixture.runSeconds(3);
+        int expectedTarget = fixture.describeNode("node-1").targetPartitionCount();
+        List<List<Integer>> expectedHomes = listHomes();
+
+        node.reclaimableBytes = node.usedBytes / 2;
+        node.usedBytes -= node.reclaimableBytes;
+        fixture.runSeconds(10);
+
+        assertThat(fixture.describeNode("node-1").targetPartitionCount()).isEqualTo(expectedTarget);
+        assertThat(listHomes()).isEqualTo(expectedHomes);
+    }
+
+    @Test
+    void addToFullNodesIsDoneOnlyWhenTheNewNodesHaveTheirShare() {
+        fixture.nodes.values().forEach(fullNode -> {
+            fullNode.usedBytes = LedgerFixture.CAPACITY_BYTES;
+            fullNode.freeBytes = 0;
+        });
+        fixture.runSeconds(3);
+        String[] addedNames = fixture.startNodes(6);
+
+        long operationId = CoordinatorFixture.getValue(fixture.submitOperation(OperationType.ADD, false, addedNames))
+                .id();
+        fixture.runUntil(() -> !fixture.getState().operations().get(operationId).isActive(), 60);
+
+        for (String name : addedNames) {
+            NodeView added = fixture.describeNode(name);
+            assertThat(listHomes())
+                    .filteredOn(homeIds -> homeIds.contains(added.id()))
+                    .hasSizeGreaterThanOrEqualTo(added.targetPartitionCount() - 1);
+        }
+    }
+
+    private List<List<Integer>> listHomes() {
+        return fixture.getState().partitionRecords().stream()
+                .map(PartitionRecord::homeIds)
+                .toList();
     }
 
     private List<List<Integer>> listMembers() {

@@ -36,7 +36,7 @@ class RepairBudgetTest {
 
     private static NodeObservation createNode(int backfillPartitionCount, int minLiveCopies) {
         NodeStatistics statistics =
-                new NodeStatistics(0, 0, 1, 0, 0, backfillPartitionCount, minLiveCopies, 0, 0, 0, 0, 0, 0, 0);
+                new NodeStatistics(0, 0, 1, 0, 0, 0, backfillPartitionCount, minLiveCopies, 0, 0, 0, 0, 0, 0, 0);
         LedgerRequest.Heartbeat heartbeat = new LedgerRequest.Heartbeat(
                 1, 1, 1, true, List.of(), List.of(), statistics, null, List.of(), List.of(), List.of(), List.of());
         return new NodeObservation(

@@ -31,7 +31,7 @@ final class StubNode implements AutoCloseable {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CAPACITY_BYTES = 1L << 30;
     private static final NodeStatistics STATISTICS =
-            new NodeStatistics(0, 0, CAPACITY_BYTES, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
+            new NodeStatistics(0, 0, CAPACITY_BYTES, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
 
     final Set<Digest> heldDigests = ConcurrentHashMap.newKeySet();
 
