@@ -8,6 +8,7 @@ import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.view.HealthCheck;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
      * One voter.
      *
      * @param role {@code leader}, {@code follower}, {@code stalled}, {@code starting} or {@code unreachable}
-     * @param version its release; null, as are the fields after it, if it is unreachable
+     * @param version its last known release, or null
      */
     record Member(
             String name,
@@ -42,25 +43,26 @@ record LedgerView(@Nullable String leader, long term, long version, boolean chan
     private static final String UNREACHABLE = "unreachable";
 
     static LedgerView collectView(AdminContext context) {
-        return createView(context.member().getStatus(), collectStatuses(context), context.usesTls());
+        return createView(context, context.member().collectStatuses());
     }
 
-    /** Asks every member for its status. */
-    static List<MemberStatus> collectStatuses(AdminContext context) {
-        return context.client()
-                .collectStatuses(context.member().getStatus().voterSet().listAllVoters().stream()
-                        .map(Voter::address)
-                        .toList());
+    static LedgerView createView(AdminContext context, List<MemberStatus> statuses) {
+        return createView(
+                context.member().getStatus(), statuses, context.member().getLastKnownVersions(), context.usesTls());
     }
 
-    static LedgerView createView(MemberStatus own, List<MemberStatus> statuses, boolean usesTls) {
+    static LedgerView createView(
+            MemberStatus own,
+            List<MemberStatus> statuses,
+            Map<MemberAddress, ProcessVersion> versions,
+            boolean usesTls) {
         List<Member> members = new ArrayList<>();
         for (Voter voter : own.voterSet().listAllVoters()) {
             MemberAddress address = voter.address();
             Optional<MemberStatus> status = statuses.stream()
                     .filter(candidate -> candidate.voter().address().equals(address))
                     .findFirst();
-            Optional<ProcessVersion> version = status.map(MemberStatus::version);
+            Optional<ProcessVersion> version = Optional.ofNullable(versions.get(address));
             members.add(new Member(
                     voter.name(),
                     address.toString(),

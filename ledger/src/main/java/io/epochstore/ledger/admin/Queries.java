@@ -67,8 +67,8 @@ final class Queries {
     }
 
     ObjectNode describeCluster(HttpExchange exchange) throws IOException {
-        List<MemberStatus> members = LedgerView.collectStatuses(context);
-        LedgerView ledger = LedgerView.createView(context.member().getStatus(), members, context.usesTls());
+        List<MemberStatus> members = context.member().collectStatuses();
+        LedgerView ledger = LedgerView.createView(context, members);
         List<HealthCheck> memberChecks = new ArrayList<>(ledger.listHealthChecks());
         memberChecks.addAll(CredentialReport.collectReport(context, members).listHealthChecks());
         String obstacle = context.member().findObstacle();

@@ -34,7 +34,9 @@ import io.epochstore.ledger.state.VersionGate;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -79,6 +81,7 @@ public final class RaftMember implements Closeable {
     private final Admission admission;
     private final FreshReads freshReads;
     private final MembershipChanger changer;
+    private final MemberVersions versions;
     private final RatisSupervisor supervisor;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-member-", 1).daemon().factory());
@@ -116,6 +119,7 @@ public final class RaftMember implements Closeable {
         admission = new Admission(replica, log, gate, client, witnesses, seeds);
         freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
+        versions = new MemberVersions(client);
         supervisor = new RatisSupervisor(replica, client, () -> confirmer.findObstacle() != null);
     }
 
@@ -131,6 +135,8 @@ public final class RaftMember implements Closeable {
         startTask(() -> {
             admission.admitMember();
             VersionGate.checkSupported(replica.getApplied().state().map().clusterVersion());
+            versions.announceVersion(
+                    replica.getSelf().address(), replica.getVoterSet().listAllVoters());
             completeArchive();
         });
     }
@@ -159,6 +165,24 @@ public final class RaftMember implements Closeable {
                 leader == null ? null : leader.name(),
                 log.isCaughtUp(),
                 host.findCredentialStatus());
+    }
+
+    /** Returns the status of this member, and of each other voter that answers. */
+    public List<MemberStatus> collectStatuses() {
+        MemberAddress ownAddress = replica.getSelf().address();
+        List<MemberStatus> statuses =
+                new ArrayList<>(client.collectStatuses(replica.getVoterSet().listAllVoters().stream()
+                        .map(Voter::address)
+                        .filter(address -> !address.equals(ownAddress))
+                        .toList()));
+        statuses.add(getStatus());
+        statuses.forEach(versions::recordStatus);
+        return statuses;
+    }
+
+    /** Returns the version that each member last announced, or reported to {@link #collectStatuses}. */
+    public Map<MemberAddress, ProcessVersion> getLastKnownVersions() {
+        return versions.copyVersions();
     }
 
     /** Returns why the member cannot serve fresh state now, or null if it probably can. */
@@ -261,6 +285,10 @@ public final class RaftMember implements Closeable {
         return switch (request) {
             case MemberRequest.CallRatis call -> replica.handleCall(call);
             case MemberRequest.GetStatus _ -> getStatus();
+            case MemberRequest.AnnounceVersion(MemberAddress address, ProcessVersion version) -> {
+                versions.recordVersion(address, version);
+                yield getStatus();
+            }
             case MemberRequest.SummarizeLog _ -> replica.getTail().summarizeLog();
             case MemberRequest.CommitBarrier _ -> new MemberReply.Barrier(freshReads.serveBarrier());
             case MemberRequest.ReplaceDisk(Voter voter) -> {

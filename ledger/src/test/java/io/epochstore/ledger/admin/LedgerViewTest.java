@@ -9,6 +9,7 @@ import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class LedgerViewTest {
         List<MemberStatus> statuses =
                 List.of(createStatus(0, 30, 20), createStatus(1, 25, 15), createStatus(2, 10, 10));
 
-        LedgerView view = LedgerView.createView(statuses.getFirst(), statuses, false);
+        LedgerView view = LedgerView.createView(statuses.getFirst(), statuses, Map.of(), false);
 
         assertThat(view.members()).extracting(LedgerView.Member::role).containsExactly("leader", "follower", "stalled");
         assertThat(view.listHealthChecks()).singleElement().satisfies(check -> {

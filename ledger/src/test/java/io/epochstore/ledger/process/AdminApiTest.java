@@ -230,6 +230,27 @@ class AdminApiTest {
     }
 
     @Test
+    void showsTheLastVersionOfASilentMemberAndRefusesToCommitWithoutIt() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNodes(3);
+            ledger.awaitFresh(1, "/v1/ledger/members");
+
+            ledger.stopMembers(3);
+
+            JsonNode member = ledger.awaitFresh(1, "/v1/ledger/members").at("/members/2");
+            assertThat(member.get("role").asString()).isEqualTo("unreachable");
+            assertThat(member.get("version").asString()).isEqualTo(ProcessVersion.CURRENT.release());
+            assertThat(member.get("applied_index").isNull()).isTrue();
+            String commit = "{'version': %d}".formatted(ProcessVersion.CURRENT.maxVersion());
+            assertThat(ledger.sendChange(1, "POST", "/v1/cluster/version", commit)
+                            .requireStatus(409)
+                            .get("message")
+                            .asString())
+                    .contains("do not answer");
+        }
+    }
+
+    @Test
     void showsStaleStateAndRefusesChangesWithoutAMajority() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             int leader = ledger.findLeader(1);

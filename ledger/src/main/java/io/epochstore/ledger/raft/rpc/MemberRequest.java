@@ -1,7 +1,9 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.codec.NestedCodec;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.version.ProcessVersion;
 
 /** The payload of a {@link Request.MemberCall}. Any request may be answered by {@link MemberReply.Failure}. */
 public sealed interface MemberRequest {
@@ -53,4 +55,9 @@ public sealed interface MemberRequest {
     /** Tells the voter {@code raftId} that its state differs from that of a majority. Answered by an empty payload. */
     @Tag(10)
     record ReportDivergence(String raftId, String description) implements MemberRequest {}
+
+    /** Tells a member the version with which the member at {@code address} has started. Answered by {@link MemberStatus}. */
+    @Tag(11)
+    @Since(2)
+    record AnnounceVersion(MemberAddress address, ProcessVersion version) implements MemberRequest {}
 }
