@@ -28,7 +28,6 @@ import io.epochstore.ledger.status.StatusReport;
 import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.ledger.view.NodeView;
 import io.epochstore.ledger.view.OperationView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,9 +47,7 @@ final class AdminService implements LedgerAdmin {
     private final LocalLedger ledger;
     private final HeartbeatTable heartbeats;
     private final Supplier<MemberFacts> memberFacts;
-    private final BatchTrigger barrierTrigger;
     private final NavigableMap<Long, Long> totalBytesByOperationId = new TreeMap<>();
-    private List<Consumer<AdminResult<LedgerState>>> barrierWaiters = new ArrayList<>();
 
     AdminService(
             EventLoop loop,
@@ -63,7 +60,6 @@ final class AdminService implements LedgerAdmin {
         this.ledger = ledger;
         this.heartbeats = heartbeats;
         this.memberFacts = memberFacts;
-        barrierTrigger = new BatchTrigger(loop, 0, 0, this::submitBarrier);
     }
 
     @Override
@@ -143,11 +139,12 @@ final class AdminService implements LedgerAdmin {
             callback.accept(new AdminResult.Failure<>(RejectionCode.INVALID_REQUEST, inputError));
             return;
         }
-        readFreshState(result -> {
-            if (result instanceof AdminResult.Failure<LedgerState>(RejectionCode code, String message)) {
-                callback.accept(new AdminResult.Failure<>(code, message));
-            } else if (!ledger.acceptsDecisions()) {
-                // The first leader has not committed epoch 1 or version 2 yet, so the caller must retry.
+        ledger.submitCommand(new Command.Barrier(), result -> {
+            if (result instanceof SubmitResult.Unknown(String cause)) {
+                callback.accept(new AdminResult.Failure<>(
+                        RejectionCode.NO_QUORUM, "the leader cannot reach the ledger's majority: " + cause));
+            } else if (result instanceof SubmitResult.NotLeader || !ledger.acceptsDecisions()) {
+                // The caller also retries while the first leader has not committed epoch 1 or version 2.
                 callback.accept(createNotLeader());
             } else {
                 next.run();
@@ -169,29 +166,6 @@ final class AdminService implements LedgerAdmin {
                                     .formatted(cause)));
             }
         });
-    }
-
-    @Override
-    public void readFreshState(Consumer<AdminResult<LedgerState>> callback) {
-        barrierWaiters.add(callback);
-        barrierTrigger.requestRun();
-    }
-
-    private boolean submitBarrier(Runnable onFinished) {
-        List<Consumer<AdminResult<LedgerState>>> waiters = barrierWaiters;
-        barrierWaiters = new ArrayList<>();
-        ledger.submitCommand(new Command.Barrier(), result -> {
-            AdminResult<LedgerState> answer = switch (result) {
-                case SubmitResult.Committed _ -> new AdminResult.Success<>(ledger.getState());
-                case SubmitResult.NotLeader _ -> createNotLeader();
-                case SubmitResult.Unknown(String cause) ->
-                    new AdminResult.Failure<>(
-                            RejectionCode.NO_QUORUM, "the leader cannot reach the ledger's majority: " + cause);
-            };
-            onFinished.run();
-            waiters.forEach(waiter -> waiter.accept(answer));
-        });
-        return true;
     }
 
     private <T> AdminResult<T> createNotLeader() {

@@ -39,9 +39,6 @@ public interface LedgerAdmin {
             String operator,
             Consumer<AdminResult<ClusterMap>> callback);
 
-    /** Returns a state that includes every command committed before this call. Concurrent calls share one commit. */
-    void readFreshState(Consumer<AdminResult<LedgerState>> callback);
-
     /** Returns the last applied state, for the settings, the recent history and the location of a blob. */
     LedgerState getState();
 

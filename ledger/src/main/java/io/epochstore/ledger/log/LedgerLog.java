@@ -8,7 +8,7 @@ public interface LedgerLog {
     /**
      * Appends {@code command} if this member is the leader, and never forwards or repeats it. Calls {@code callback}
      * exactly once, on the loop, after this method has returned and within a few seconds. A committed command reaches
-     * the {@link LogListener} before its callback.
+     * the {@link LogListener} before its callback. Barriers may share one entry, which is appended after all of their calls began.
      */
     void submitCommand(Command command, Consumer<SubmitResult> callback);
 

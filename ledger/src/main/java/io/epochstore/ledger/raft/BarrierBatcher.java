@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares one committed entry among concurrent readers. Thread-safe.
+ * Shares one committed entry among concurrent fresh reads and quorum checks. Thread-safe.
  *
  * <p>A fresh read waits for an empty entry, because Ratis's own linearizable read can return stale data (see
  * journal/consensus-library.md). A caller never joins the commit in flight, which may have been appended before the call.

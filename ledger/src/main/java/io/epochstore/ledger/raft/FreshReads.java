@@ -2,13 +2,11 @@ package io.epochstore.ledger.raft;
 
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
-import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberReply;
 import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.Voter;
-import io.epochstore.ledger.state.Command;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +30,6 @@ final class FreshReads {
     private final Proposer proposer;
     private final ReplicatedLog log;
     private final MemberClient client;
-    private final BarrierBatcher localBarriers = new BarrierBatcher(this::commitLocalBarrier);
     private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
     private volatile @Nullable RemoteBarrier remoteBarrier;
 
@@ -62,7 +59,7 @@ final class FreshReads {
 
     /** On the leader, commits the barrier that another member has requested. Blocks. */
     EntryId serveBarrier() throws IOException {
-        return MemberClient.awaitResult(localBarriers.commitBarrier());
+        return MemberClient.awaitResult(proposer.commitBarrier());
     }
 
     /** Fails a barrier that was requested from the leader of a term before {@code appliedTerm}. */
@@ -75,15 +72,11 @@ final class FreshReads {
         }
     }
 
-    private CompletableFuture<EntryId> commitLocalBarrier() {
-        return proposer.proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry);
-    }
-
     private CompletableFuture<EntryId> commitLeaderBarrier() {
         long term = replica.getTerm();
         Voter leader = replica.findLeader();
         if (leader == null || leader.equals(replica.getSelf())) {
-            return localBarriers.commitBarrier();
+            return proposer.commitBarrier();
         }
         MemberRequest request = new MemberRequest.CommitBarrier();
         CompletableFuture<EntryId> entry = client.startCall(

@@ -3,6 +3,7 @@ package io.epochstore.ledger.raft;
 import io.epochstore.ledger.raft.quorum.AdmissionRule;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
+import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.StateChecksum;
 import io.epochstore.ledger.state.Command;
 import java.io.IOException;
@@ -30,6 +31,8 @@ final class Proposer {
     private final StateChecksums checksums;
     private final LongSupplier reportedNodeEpoch;
     private final AtomicLong lastCommandIndex = new AtomicLong();
+    private final BarrierBatcher barriers = new BarrierBatcher(
+            () -> proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry));
 
     /** Of the last checksum that {@link #publishChecksums} has committed. */
     private long publishedTerm;
@@ -51,6 +54,11 @@ final class Proposer {
                     }
                     return result;
                 });
+    }
+
+    /** Commits an empty entry that is appended after this call began, and that concurrent callers share. Does not block. */
+    CompletableFuture<EntryId> commitBarrier() {
+        return barriers.commitBarrier();
     }
 
     /** Returns why this member must decide nothing, or null. May replay the log. */

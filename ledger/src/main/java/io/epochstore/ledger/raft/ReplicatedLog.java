@@ -6,11 +6,14 @@ import io.epochstore.ledger.log.LogListener;
 import io.epochstore.ledger.log.LogStatus;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.Transition;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +46,10 @@ final class ReplicatedLog implements LedgerLog {
             loop.execute(() -> callback.accept(new SubmitResult.NotLeader()));
             return;
         }
-        proposer.proposeCommand(command)
-                .<SubmitResult>thenApply(result -> new SubmitResult.Committed(result.outcome()))
+        CompletableFuture<Outcome> outcome = command instanceof Command.Barrier
+                ? proposer.commitBarrier().thenApply(_ -> Outcome.APPLIED)
+                : proposer.proposeCommand(command).thenApply(RatisStateMachine.CommandResult::outcome);
+        outcome.<SubmitResult>thenApply(SubmitResult.Committed::new)
                 .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException
                         ? new SubmitResult.NotLeader()
                         : new SubmitResult.Unknown(String.valueOf(failure.getCause())))
