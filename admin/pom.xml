@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>epochstore-admin</artifactId>
-  <description>The client of the admin API, and its request and response types.</description>
+  <description>The admin API's routes and schemas, and its client.</description>
 
   <dependencies>
     <dependency>

@@ -26,6 +26,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
       <version>3.3.1</version>
@@ -40,12 +45,6 @@
     <dependency>
       <groupId>io.epochstore</groupId>
       <artifactId>epochstore-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.epochstore</groupId>
-      <artifactId>epochstore-admin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

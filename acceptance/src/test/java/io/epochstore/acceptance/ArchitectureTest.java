@@ -52,8 +52,9 @@ class ArchitectureTest {
             http,        core net
             common,      core
             credentials, core net common
+            admin.api,   core
             admin,       core common
-            ledger,      core net http
+            ledger,      core net http admin.api
             node,        core net http store client
             launcher,    core net client common credentials admin
             bench,       core net client common admin launcher
@@ -80,12 +81,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void serverCommandsDoNotUseTheLauncher() {
+    void serverCommandsDoNotReachTheLocalClusterToolEvenIndirectly() {
         noClasses()
                 .that()
                 .resideInAPackage(formatPackage("cli.server"))
                 .should()
-                .dependOnClassesThat(resideInAnyPackage(formatPackage("launcher")))
+                .transitivelyDependOnClassesThat(
+                        resideInAnyPackage(formatPackage("launcher"), formatPackage("cli.local")))
                 .check(CLASSES);
     }
 

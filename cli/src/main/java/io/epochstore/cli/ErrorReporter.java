@@ -63,9 +63,10 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
                             case AdminException.OUTCOME_UNKNOWN -> ExitCode.TIMEOUT;
                             default -> ExitCode.ERROR;
                         },
-                        e.getBody().path("blockers").isEmpty()
+                        e.listBlockers().isEmpty()
                                 ? message
-                                : "refused as unsafe; nothing has changed" + OperationText.formatBlockers(e.getBody()),
+                                : "refused as unsafe; nothing has changed"
+                                        + OperationText.formatBlockers(e.listBlockers()),
                         e.getBody());
             case BlobNotFoundException _ -> new CommandException(ExitCode.ERROR, "NOT_FOUND", message);
             case OperationFailedException e ->

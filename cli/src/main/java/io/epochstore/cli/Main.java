@@ -1,8 +1,10 @@
 package io.epochstore.cli;
 
 import io.epochstore.bench.command.BenchCommand;
+import io.epochstore.cli.admin.BackupCommand;
 import io.epochstore.cli.admin.HistoryCommand;
 import io.epochstore.cli.admin.LocateCommand;
+import io.epochstore.cli.admin.MembersCommand;
 import io.epochstore.cli.admin.NodeCommand;
 import io.epochstore.cli.admin.OperationCommand;
 import io.epochstore.cli.admin.SettingsCommand;
@@ -72,6 +74,11 @@ public final class Main {
                 .toList();
         CommandLine commandLine = new CommandLine(new Main());
         (namedClasses.isEmpty() ? COMMAND_CLASSES : namedClasses).forEach(commandLine::addSubcommand);
+        CommandLine ledger = commandLine.getSubcommands().get("ledger");
+        if (ledger != null) {
+            // These can select a local cluster. Adding them here keeps the servers' commands independent of that tool.
+            ledger.addSubcommand(MembersCommand.class).addSubcommand(BackupCommand.class);
+        }
         ErrorReporter errorReporter = new ErrorReporter(Arrays.asList(arguments).contains("--json"));
         return Parsers.configureParser(commandLine)
                 .setUsageHelpAutoWidth(true)

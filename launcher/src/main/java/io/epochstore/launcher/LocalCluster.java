@@ -1,7 +1,7 @@
 package io.epochstore.launcher;
 
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.ClusterStatus;
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.ToolException;
 import io.epochstore.common.TrustedCertificates;

@@ -1,7 +1,7 @@
 package io.epochstore.launcher;
 
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.ClusterStatus;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
@@ -17,6 +17,9 @@ import java.util.Optional;
 
 /** Asks the processes of a local cluster over HTTP how far they have started. A process that exits fails the wait. */
 final class ReadinessProbe implements AutoCloseable {
+    /** The field of a storage node's {@code GET /v1/node} that shows its progress. A null epoch reads as 0. */
+    private record NodeEpoch(long epoch) {}
+
     private final ClusterManifest manifest;
     private final AdminClient adminClient;
     private final ProcessControl processes;
@@ -62,7 +65,7 @@ final class ReadinessProbe implements AutoCloseable {
     /** Returns the node's epoch, or 0 if it has not registered or does not answer. */
     private long readEpoch(ProcessEntry.Node node) {
         return findResponseBody(node, node.httpUrl().resolve("/v1/node"))
-                .map(body -> Json.MAPPER.readTree(body).path("epoch").asLong(0))
+                .map(body -> Json.MAPPER.readValue(body, NodeEpoch.class).epoch())
                 .orElse(0L);
     }
 

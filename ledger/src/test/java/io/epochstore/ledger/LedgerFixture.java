@@ -2,6 +2,8 @@ package io.epochstore.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
@@ -10,6 +12,7 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.ReportRule;
@@ -30,15 +33,12 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.ledger.status.OperationProgress;
 import io.epochstore.ledger.status.StatusReport;
-import io.epochstore.ledger.view.OperationView;
-import io.epochstore.ledger.view.Traffic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -231,7 +231,7 @@ public final class LedgerFixture {
                 new Command.SubmitOperation(0, request, new AdmissionEvidence(responders, space, List.of())));
     }
 
-    public OperationView describeOperation(Operation operation) {
+    public OperationStatus describeOperation(Operation operation) {
         return createReport().describeOperation(state.operations().get(operation.id()));
     }
 

@@ -2,6 +2,8 @@ package io.epochstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
@@ -11,6 +13,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
@@ -20,11 +23,8 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.state.AdmissionEvidence;
-import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.view.OperationView;
 import io.epochstore.simulator.check.SavedBlob;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
@@ -88,7 +88,7 @@ class SituationTest {
                 () -> others.getFirst().stop(StorageMachine.StopKind.POWER_LOSS),
                 () -> cluster.log.findLeader().stop());
         for (Runnable kill : kills) {
-            OperationView drain = submitOperation(OperationType.DRAIN);
+            OperationStatus drain = submitOperation(OperationType.DRAIN);
             assertThat(drain.state()).isEqualTo(OperationState.RUNNING);
             runFor(Duration.ofSeconds(2));
             kill.run();
@@ -147,8 +147,8 @@ class SituationTest {
         others.getFirst().restart();
         runFor(Duration.ofSeconds(30));
         assertThat(submitOperation(OperationType.RETIRE).blockers())
-                .extracting(Blocker::code)
-                .contains(Blocker.Code.NO_COVER);
+                .extracting(OperationBlocker::code)
+                .contains("NO_COVER");
 
         assertThat(submitOperation(OperationType.DECLARE_LOSS).state()).isEqualTo(OperationState.RUNNING);
         runFor(Duration.ofSeconds(10));
@@ -343,7 +343,7 @@ class SituationTest {
         victim.stop(StorageMachine.StopKind.POWER_LOSS);
         victim.start();
 
-        AdminResult<OperationView> drain = waitForResult(
+        AdminResult<OperationStatus> drain = waitForResult(
                 callback -> simulation.operator.submitOperation(leader, OperationType.DRAIN, List.of("B"), callback));
         PutResult write = waitForResult(callback -> client.putBlob(environment.createBlob(16), callback));
 
@@ -373,11 +373,11 @@ class SituationTest {
         }
     }
 
-    private OperationView submitOperation(OperationType type) {
-        AdminResult<OperationView> result = waitForResult(callback -> simulation.operator.submitOperation(
+    private OperationStatus submitOperation(OperationType type) {
+        AdminResult<OperationStatus> result = waitForResult(callback -> simulation.operator.submitOperation(
                 cluster.log.findLeader(), type, List.of(victim.getName()), callback));
         assertThat(result).isInstanceOf(AdminResult.Success.class);
-        return ((AdminResult.Success<OperationView>) result).value();
+        return ((AdminResult.Success<OperationStatus>) result).value();
     }
 
     private <T> T waitForResult(Consumer<Consumer<T>> call) {

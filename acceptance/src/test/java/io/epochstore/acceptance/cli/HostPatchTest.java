@@ -3,7 +3,7 @@ package io.epochstore.acceptance.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.common.Polling;
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.core.map.NodeState;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
-import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.LocalCluster;

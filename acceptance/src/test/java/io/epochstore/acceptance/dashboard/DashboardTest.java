@@ -3,7 +3,7 @@ package io.epochstore.acceptance.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.admin.client.HistoryEntry;
+import io.epochstore.admin.api.HistoryEntry;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.launcher.LocalCluster;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
-import io.epochstore.admin.client.HistoryEntry;
-import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.ProcessEntry;
 import java.util.List;

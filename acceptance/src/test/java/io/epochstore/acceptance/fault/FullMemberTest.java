@@ -4,8 +4,9 @@ import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.NodeStatus;
 import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
@@ -101,10 +102,8 @@ class FullMemberTest {
     }
 
     private List<Long> listBlobCounts() {
-        return admin.getDocument("/v1/cluster")
-                .path("redundancy")
-                .valueStream()
-                .map(level -> level.path("blob_count").asLong())
+        return admin.getStatus().redundancy().stream()
+                .map(ClusterStatus.Redundancy::blobCount)
                 .toList();
     }
 }

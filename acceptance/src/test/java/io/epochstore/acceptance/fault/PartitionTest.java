@@ -9,12 +9,12 @@ import io.epochstore.acceptance.fixture.BackgroundLoad;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.SavedBlob;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.HistoryEntry;
-import io.epochstore.admin.client.NodeStatus;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OperationFailedException;
 import io.epochstore.common.Polling;
@@ -122,12 +122,9 @@ class PartitionTest extends SharedClusterTestBase {
                     .waitUntil(
                             "node-5 to be silent for twice down_timeout",
                             TIMEOUT,
-                            () -> cluster.admin()
-                                    .getDocument("/v1/nodes")
-                                    .path("nodes")
-                                    .valueStream()
+                            () -> cluster.admin().listNodes().stream()
                                     .anyMatch(node ->
-                                            node.path("heartbeat_age_millis").asLong(0) > 10_000));
+                                            node.heartbeatAgeMillis() != null && node.heartbeatAgeMillis() > 10_000));
             cluster.load().waitForWrites(100);
             cluster.load().assertAllReadable();
         }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.bench.blob.KnownBlob;
 import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.OperationFailedException;
@@ -18,6 +18,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,7 +29,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** The operator's control over data movement: budgets, cancellation, maintenance expiry and declared loss. */
 class RepairControlTest extends SharedClusterTestBase {
@@ -64,14 +64,10 @@ class RepairControlTest extends SharedClusterTestBase {
         long burstBytes = 5 * (512 << 10);
         waitForMovedBytes(pausedBytes + burstBytes + 4 * SLOW_BYTES_PER_SECOND);
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(4));
-        JsonNode progress = cluster.admin().getOperation(drain.id()).document();
-        assertThat(progress.path("bytes_left").asLong()).as("%s", progress).isPositive();
-        assertThat(progress.path("bytes_per_second").asLong())
-                .as("%s", progress)
-                .isPositive();
-        assertThat(progress.path("estimated_seconds_left").asLong())
-                .as("%s", progress)
-                .isPositive();
+        OperationStatus progress = cluster.admin().getOperation(drain.id());
+        assertThat(progress.bytesLeft()).as("%s", progress).isPositive();
+        assertThat(progress.bytesPerSecond()).as("%s", progress).isPositive();
+        assertThat(progress.estimatedSecondsLeft()).as("%s", progress).isPositive();
 
         setBudget("repair_cluster_rate", UNLIMITED_RATE);
         cluster.waitUntilDone(drain);
@@ -109,7 +105,7 @@ class RepairControlTest extends SharedClusterTestBase {
         OperationStatus addition = cluster.submitOperation(OperationType.ADD, name);
         cluster.waitForBlocker(addition, "REPAIR_PAUSED");
 
-        assertThat(cluster.admin().cancelOperation(addition.id()).state()).isEqualTo(OperationStatus.State.CANCELLED);
+        assertThat(cluster.admin().cancelOperation(addition.id()).state()).isEqualTo(OperationState.CANCELLED);
 
         setBudget("repair_node_rate", UNLIMITED_RATE);
         cluster.verifyRecovery();
@@ -159,10 +155,7 @@ class RepairControlTest extends SharedClusterTestBase {
                 .isInstanceOf(OperationFailedException.class);
 
         OperationRequest request = OperationRequest.of(OperationType.DECLARE_LOSS, List.of(lostNames));
-        assertThat(cluster.admin()
-                        .previewOperation(request)
-                        .path("affected_partitions")
-                        .asInt())
+        assertThat(cluster.admin().previewOperation(request).affectedPartitions())
                 .isPositive();
         cluster.runOperation(OperationType.DECLARE_LOSS, lostNames);
         assertThatThrownBy(() -> fixture.getClient().get(absentDigest)).isInstanceOf(BlobNotFoundException.class);
@@ -175,7 +168,7 @@ class RepairControlTest extends SharedClusterTestBase {
         OperationStatus operation = cluster.submitOperation(type, "node-2");
         waitForProgress.run();
 
-        assertThat(cluster.admin().cancelOperation(operation.id()).state()).isEqualTo(OperationStatus.State.CANCELLED);
+        assertThat(cluster.admin().cancelOperation(operation.id()).state()).isEqualTo(OperationState.CANCELLED);
 
         assertThat(cluster.getNode("node-2").state()).isEqualTo(NodeState.ACTIVE);
         setBudget("repair_node_rate", UNLIMITED_RATE);

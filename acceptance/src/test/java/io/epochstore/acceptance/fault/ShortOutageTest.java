@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.acceptance.fixture.SavedBlob;
-import io.epochstore.admin.client.ClusterStatus;
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.common.Polling;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,22 +29,20 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** A request that would leave a blob with fewer than 2 live copies is refused with its blockers, and for good (P8). */
 class UnsafeRequestTest extends SharedClusterTestBase {
 
     private final Queue<Refusal> refusals = new ConcurrentLinkedQueue<>();
 
-    private record Refusal(OperationRequest request, String idempotencyKey, JsonNode body, long epoch) {
+    private record Refusal(OperationRequest request, String idempotencyKey, OperationStatus operation, long epoch) {
         List<String> listBlockerCodes() {
-            return body.path("blockers").findValuesAsString("code");
+            return operation.blockers().stream().map(OperationBlocker::code).toList();
         }
 
         List<String> listBlockingNodes() {
-            return body.path("blockers").findValues("nodes").stream()
-                    .flatMap(JsonNode::valueStream)
-                    .map(JsonNode::asString)
+            return operation.blockers().stream()
+                    .flatMap(blocker -> blocker.nodes().stream())
                     .toList();
         }
     }
@@ -72,10 +73,8 @@ class UnsafeRequestTest extends SharedClusterTestBase {
             assertThatThrownBy(() -> cluster.admin().submitOperation(refusal.request(), refusal.idempotencyKey()))
                     .isInstanceOfSatisfying(
                             AdminException.class, e -> assertThat(e.getCode()).isEqualTo(AdminException.UNSAFE));
-            assertThat(cluster.admin()
-                            .getOperation(refusal.body().path("id").asString())
-                            .state())
-                    .isEqualTo(OperationStatus.State.REFUSED);
+            assertThat(cluster.admin().getOperation(refusal.operation().id()).state())
+                    .isEqualTo(OperationState.REFUSED);
             for (ClusterMap map : cluster.observer().listMaps(refusal.epoch())) {
                 assertThat(map.nodes())
                         .filteredOn(node -> refusal.request().nodes().contains(node.name()))
@@ -89,8 +88,7 @@ class UnsafeRequestTest extends SharedClusterTestBase {
         Refusal maintenance = expectRefusal(OperationType.MAINTENANCE, "node-1", "node-2");
         assertThat(maintenance.listBlockerCodes()).containsOnly("TOO_FEW_COPIES");
         assertThat(maintenance.listBlockingNodes()).containsOnly("node-1", "node-2");
-        assertThat(maintenance.body().path("blockers").path(0).path("partitions"))
-                .isNotEmpty();
+        assertThat(maintenance.operation().blockers().getFirst().partitions()).isNotEmpty();
 
         for (OperationType type : List.of(OperationType.DRAIN, OperationType.RETIRE)) {
             assertThat(expectRefusal(type, "node-1", "node-2", "node-3").listBlockerCodes())
@@ -176,7 +174,8 @@ class UnsafeRequestTest extends SharedClusterTestBase {
             return Optional.of(admin.submitOperation(request, idempotencyKey));
         } catch (AdminException e) {
             assertThat(e.getCode()).as(e.getMessage()).isEqualTo(AdminException.UNSAFE);
-            refusals.add(new Refusal(request, idempotencyKey, e.getBody(), epoch));
+            refusals.add(new Refusal(
+                    request, idempotencyKey, AdminJson.parseDocument(e.getBody(), OperationStatus.class), epoch));
             return Optional.empty();
         }
     }

@@ -8,10 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
@@ -80,7 +81,7 @@ class GitLfsTest {
         admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
         assertThat(admin.waitForOperation(drain.id(), ClusterFixture.TIMEOUT, _ -> {})
                         .state())
-                .isEqualTo(OperationStatus.State.DONE);
+                .isEqualTo(OperationState.DONE);
         FIXTURE.getCluster().killProcess("node-4");
         assertCloneMatches(source, root.resolve("clone-after-drain"));
     }

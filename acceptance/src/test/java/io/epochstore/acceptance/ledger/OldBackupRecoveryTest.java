@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
@@ -127,7 +128,7 @@ class OldBackupRecoveryTest {
         OperationStatus operation = admin.submitOperation(OperationRequest.of(type, nodes));
         assertThat(admin.waitForOperation(operation.id(), TIMEOUT, progress -> {})
                         .state())
-                .isEqualTo(OperationStatus.State.DONE);
+                .isEqualTo(OperationState.DONE);
     }
 
     private void saveBlobs() {

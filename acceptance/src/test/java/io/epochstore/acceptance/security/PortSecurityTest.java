@@ -323,15 +323,7 @@ class PortSecurityTest {
     }
 
     private static int getNodeId(String name) {
-        return fixture.getAdminClient()
-                .getDocument("/v1/nodes")
-                .path("nodes")
-                .valueStream()
-                .filter(node -> node.path("name").asString().equals(name))
-                .findFirst()
-                .orElseThrow()
-                .path("id")
-                .asInt();
+        return fixture.getAdminClient().findNode(name).orElseThrow().id();
     }
 
     private static boolean isReady(String name) {

@@ -3,7 +3,7 @@ package io.epochstore.acceptance.soak;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.acceptance.fixture.LoadedCluster;
-import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.NodeState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -8,8 +8,10 @@ import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.acceptance.fixture.LedgerObserver;
 import io.epochstore.acceptance.fixture.LoadedCluster;
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.api.SettingList;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.HistoryEntry;
 import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.util.List;
@@ -49,8 +51,7 @@ class RollingUpgradeTest {
         assertVersions(NextRelease.VERSION, NEW_VERSION);
         assertRollbackIsRefused("node-1");
         assertRollbackIsRefused("ledger-1");
-        assertThat(changeNewSetting().at("/settings/" + NextRelease.SETTING_KEY).asString())
-                .isEqualTo("7");
+        assertThat(changeNewSetting().settings().get(NextRelease.SETTING_KEY)).isEqualTo("7");
         submitNewCommand();
 
         // Only node-1 has registered since the commit, and so has its new field in the replicated state.
@@ -110,13 +111,15 @@ class RollingUpgradeTest {
         cluster.load().assertNoErrors();
     }
 
-    private JsonNode changeNewSetting() {
+    private SettingList changeNewSetting() {
         return cluster.admin().updateSettings(Map.of(NextRelease.SETTING_KEY, "7"));
     }
 
     private void submitNewCommand() {
         cluster.admin()
-                .sendRequest("PATCH", "/v1/settings?reason=" + NextRelease.COMMAND_NAME, Map.of("scrub_rate", "0"));
+                .sendRequest(
+                        AdminRoute.CHANGE_SETTINGS.withQueryParameter("reason", NextRelease.COMMAND_NAME),
+                        Map.of("scrub_rate", "0"));
     }
 
     private CommandResult commitVersion() {

@@ -1,13 +1,24 @@
 package io.epochstore.admin.client;
 
-import io.epochstore.common.Json;
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.BlobLocation;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.History;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.api.LedgerStatus;
+import io.epochstore.admin.api.MembersRequest;
+import io.epochstore.admin.api.NodeList;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.SettingList;
 import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.runtime.Endpoint;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -50,36 +62,48 @@ public final class AdminClient implements AutoCloseable {
         this(() -> memberUrls, () -> token, sslContext, DEFAULT_RETRY_TIMEOUT);
     }
 
-    /** Returns the response to a GET of any path of the API, such as {@code /v1/cluster}. */
-    public JsonNode getDocument(String path) {
-        return sendRequest("GET", path, null);
+    /** Sends a request without a body. */
+    public <T extends Record> AdminResponse<T> sendRequest(AdminRoute<T> route) {
+        return sendRequest(route, null);
     }
 
     /** Sends any request of the API. All its attempts share one idempotency key. */
-    public JsonNode sendRequest(String method, String path, @Nullable Object body) {
-        return httpClient.sendRequest(method, path, body, UUID.randomUUID().toString());
+    public <T extends Record> AdminResponse<T> sendRequest(AdminRoute<T> route, @Nullable Object body) {
+        return sendRequest(route, body, UUID.randomUUID().toString());
+    }
+
+    private <T extends Record> AdminResponse<T> sendRequest(
+            AdminRoute<T> route, @Nullable Object body, String idempotencyKey) {
+        JsonNode document = httpClient.sendRequest(route.method(), route.path(), body, idempotencyKey);
+        try {
+            return new AdminResponse<>(AdminJson.parseDocument(document, route.responseType()), document);
+        } catch (JacksonException e) {
+            throw new AdminException(
+                    200,
+                    AdminException.INVALID_RESPONSE,
+                    "cannot read the response to %s %s: %s"
+                            .formatted(route.method(), route.path(), e.getOriginalMessage()));
+        }
     }
 
     public ClusterStatus getStatus() {
-        return Json.MAPPER.treeToValue(getDocument("/v1/cluster"), ClusterStatus.class);
+        return sendRequest(AdminRoute.CLUSTER).value();
     }
 
     public List<NodeStatus> listNodes() {
-        return parseNodes(getDocument("/v1/nodes"));
+        return sendRequest(AdminRoute.NODES).value().nodes();
     }
 
     /** Like {@link #listNodes}, but empty if the answer is stale, since that may show a safety that has been withdrawn. */
     public List<NodeStatus> listFreshNodes() {
-        JsonNode document = getDocument("/v1/nodes");
-        return document.path("stale").asBoolean(false) ? List.of() : parseNodes(document);
+        AdminResponse<NodeList> response = sendRequest(AdminRoute.NODES);
+        return response.isStale() ? List.of() : response.value().nodes();
     }
 
     /** Returns the storage nodes' RPC addresses from the first member that knows any, with or without a majority. */
     public List<Endpoint> listSeeds() {
-        return getDocument("/v1/seeds")
-                .path("seeds")
-                .valueStream()
-                .map(seed -> Endpoint.parse(seed.asString()))
+        return sendRequest(AdminRoute.SEEDS).value().seeds().stream()
+                .map(Endpoint::parse)
                 .toList();
     }
 
@@ -88,26 +112,36 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public List<HistoryEntry> listHistory(long afterEpoch, int limit) {
-        JsonNode document = getDocument("/v1/history?after_epoch=%d&limit=%d".formatted(afterEpoch, limit));
-        return List.of(Json.MAPPER.treeToValue(document.path("entries"), HistoryEntry[].class));
+        return requestHistory(afterEpoch, limit).value().entries();
+    }
+
+    public AdminResponse<History> requestHistory(long afterEpoch, int limit) {
+        return sendRequest(
+                AdminRoute.HISTORY.withQueryParameter("after_epoch", afterEpoch).withQueryParameter("limit", limit));
     }
 
     public BlobLocation locateBlob(Digest digest) {
-        return Json.MAPPER.treeToValue(getDocument("/v1/blobs/" + digest), BlobLocation.class);
+        return sendRequest(AdminRoute.BLOB.withArgument(digest)).value();
     }
 
     /** Changes settings, given as keys and values such as {@code down_timeout} and {@code 10s}. */
-    public JsonNode updateSettings(Map<String, String> values) {
-        return sendRequest("PATCH", "/v1/settings", values);
+    public SettingList updateSettings(Map<String, String> values) {
+        return sendRequest(AdminRoute.CHANGE_SETTINGS, values).value();
+    }
+
+    public LedgerStatus getLedgerStatus() {
+        return sendRequest(AdminRoute.MEMBERS).value();
     }
 
     public List<String> listMemberNames() {
-        return getDocument("/v1/ledger/members").path("members").findValuesAsString("name");
+        return getLedgerStatus().members().stream()
+                .map(LedgerStatus.Member::name)
+                .toList();
     }
 
     /** Adds voters, each written as {@code NAME=HOST:PORT}, and removes others, in one joint change. */
-    public JsonNode changeMembers(List<String> addedMembers, List<String> removedNames) {
-        return sendRequest("POST", "/v1/ledger/members", Map.of("add", addedMembers, "remove", removedNames));
+    public AdminResponse<LedgerStatus> changeMembers(List<String> addedMembers, List<String> removedNames) {
+        return sendRequest(AdminRoute.CHANGE_MEMBERS, new MembersRequest(addedMembers, removedNames));
     }
 
     /** Returns the ledger's state, in the format that {@code ledger recover} reads. */
@@ -116,8 +150,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Runs the safety checks of {@code request} and returns what it would do. Nothing changes. */
-    public JsonNode previewOperation(OperationRequest request) {
-        return sendRequest("POST", "/v1/operations", request.withDryRun());
+    public OperationStatus previewOperation(OperationRequest request) {
+        return submitOperation(request.withDryRun());
     }
 
     public OperationStatus submitOperation(OperationRequest request) {
@@ -126,15 +160,15 @@ public final class AdminClient implements AutoCloseable {
 
     /** Submits {@code request}. A repeat with the same {@code idempotencyKey} returns the same operation. */
     public OperationStatus submitOperation(OperationRequest request, String idempotencyKey) {
-        return OperationStatus.parseDocument(httpClient.sendRequest("POST", "/v1/operations", request, idempotencyKey));
+        return sendRequest(AdminRoute.SUBMIT_OPERATION, request, idempotencyKey).value();
     }
 
-    public OperationStatus getOperation(String id) {
-        return OperationStatus.parseDocument(getDocument(formatOperationPath(id)));
+    public OperationStatus getOperation(long id) {
+        return sendRequest(AdminRoute.OPERATION.withArgument(id)).value();
     }
 
-    public OperationStatus cancelOperation(String id) {
-        return OperationStatus.parseDocument(sendRequest("POST", formatOperationPath(id) + "/cancel", null));
+    public OperationStatus cancelOperation(long id) {
+        return sendRequest(AdminRoute.CANCEL_OPERATION.withArgument(id)).value();
     }
 
     /**
@@ -143,23 +177,29 @@ public final class AdminClient implements AutoCloseable {
      * @param progressListener receives each state that is read
      * @throws WaitTimeoutException after {@code timeout}; the operation continues
      */
-    public OperationStatus waitForOperation(String id, Duration timeout, Consumer<OperationStatus> progressListener) {
-        AtomicReference<OperationStatus> latest = new AtomicReference<>();
+    public OperationStatus waitForOperation(long id, Duration timeout, Consumer<OperationStatus> progressListener) {
+        return waitForFinalResponse(id, timeout, progressListener).value();
+    }
+
+    /** As {@link #waitForOperation}, but returns the whole response. */
+    public AdminResponse<OperationStatus> waitForFinalResponse(
+            long id, Duration timeout, Consumer<OperationStatus> progressListener) {
+        AtomicReference<AdminResponse<OperationStatus>> latest = new AtomicReference<>();
         waitUntil("operation " + id + ", which continues", timeout, () -> {
-            OperationStatus operation = getOperation(id);
-            latest.set(operation);
-            progressListener.accept(operation);
-            return operation.isFinished();
+            AdminResponse<OperationStatus> response = sendRequest(AdminRoute.OPERATION.withArgument(id));
+            latest.set(response);
+            progressListener.accept(response.value());
+            return response.value().isFinished();
         });
         return Objects.requireNonNull(latest.get());
     }
 
     /** Submits an operation and waits until it is done, or throws {@link IllegalStateException} if it ends otherwise. */
     public OperationStatus runOperation(OperationType type, List<String> nodes, Duration timeout) {
-        String id = submitOperation(OperationRequest.of(type, nodes)).id();
+        long id = submitOperation(OperationRequest.of(type, nodes)).id();
         OperationStatus operation = waitForOperation(id, timeout, _ -> {});
-        if (operation.state() != OperationStatus.State.DONE) {
-            throw new IllegalStateException("operation did not complete: " + operation.document());
+        if (operation.state() != OperationState.DONE) {
+            throw new IllegalStateException("operation did not complete: " + operation);
         }
         return operation;
     }
@@ -184,14 +224,6 @@ public final class AdminClient implements AutoCloseable {
                 return false;
             }
         });
-    }
-
-    private static List<NodeStatus> parseNodes(JsonNode document) {
-        return List.of(Json.MAPPER.treeToValue(document.path("nodes"), NodeStatus[].class));
-    }
-
-    private static String formatOperationPath(String id) {
-        return "/v1/operations/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
     }
 
     @Override

@@ -1,6 +1,11 @@
 package io.epochstore.admin.client;
 
-import io.epochstore.common.Json;
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.ErrorResponse;
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
+import java.util.List;
+import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
 /** An error response of the admin API, or the absence of any response. */
@@ -14,28 +19,41 @@ public final class AdminException extends RuntimeException {
     /** The request may still take effect. Repeat it with the same idempotency key to find out. */
     public static final String OUTCOME_UNKNOWN = "OUTCOME_UNKNOWN";
 
+    /** The server is no ledger member, or its response does not fit the route's schema. */
+    public static final String INVALID_RESPONSE = "INVALID_RESPONSE";
+
     private static final long serialVersionUID = 1;
 
     /** 0 if there was no response. */
     private final int httpStatus;
 
+    private final String code;
     private final transient JsonNode body;
 
     AdminException(int httpStatus, JsonNode body) {
-        super(body.path("message").asString("HTTP status " + httpStatus));
+        ErrorResponse error = AdminJson.parseDocument(body, ErrorResponse.class);
+        super(Objects.requireNonNullElse(error.message(), "HTTP status " + httpStatus));
+        this.code = Objects.requireNonNullElse(error.code(), "");
         this.httpStatus = httpStatus;
         this.body = body;
     }
 
     AdminException(int httpStatus, String code, String message) {
-        this(httpStatus, Json.MAPPER.createObjectNode().put("code", code).put("message", message));
+        this(httpStatus, AdminJson.createDocument(new ErrorResponse(code, message)));
     }
 
     public String getCode() {
-        return body.path("code").asString("");
+        return code;
     }
 
-    /** Returns the whole error document, which for {@link #UNSAFE} lists the blockers. */
+    /** Returns the blockers of an operation that was refused as {@link #UNSAFE}; empty for any other error. */
+    public List<OperationBlocker> listBlockers() {
+        return code.equals(UNSAFE)
+                ? AdminJson.parseDocument(body, OperationStatus.class).blockers()
+                : List.of();
+    }
+
+    /** Returns the error document as it was received. */
     public JsonNode getBody() {
         return body;
     }

@@ -66,7 +66,7 @@ final class FailoverHttpClient implements AutoCloseable {
                 int index = (firstIndex + offset) % urls.size();
                 try {
                     JsonNode document = sendToMember(urls.get(index).resolve(path), method, body, idempotencyKey);
-                    if (!document.path("stale").asBoolean(false)) {
+                    if (!AdminResponse.isStale(document)) {
                         preferredIndex = index;
                         return document;
                     }
@@ -138,20 +138,19 @@ final class FailoverHttpClient implements AutoCloseable {
                 && response.headers().allValues("Content-Type").contains("application/octet-stream")) {
             return BinaryNode.valueOf(response.body());
         }
-        JsonNode document;
         try {
-            document = Json.MAPPER.readTree(response.body());
+            JsonNode document = Json.MAPPER.readTree(response.body()).asObject();
+            if (response.statusCode() >= 300) {
+                throw new AdminException(response.statusCode(), document);
+            }
+            return document;
         } catch (JacksonException e) {
             throw new AdminException(
                     response.statusCode(),
-                    "INVALID_RESPONSE",
-                    "the response of %s (HTTP status %d) is not JSON; is that a ledger member's admin URL?"
+                    AdminException.INVALID_RESPONSE,
+                    "the response of %s (HTTP status %d) is not JSON of the admin API; is that a ledger member's admin URL?"
                             .formatted(response.uri(), response.statusCode()));
         }
-        if (response.statusCode() >= 300) {
-            throw new AdminException(response.statusCode(), document);
-        }
-        return document;
     }
 
     @Override

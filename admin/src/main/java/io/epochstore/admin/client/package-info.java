@@ -1,5 +1,2 @@
-/**
- * The blocking client of the ledger's admin API, with its request and response types. It fails over between ledger
- * members.
- */
+/** The blocking client of the ledger's admin API. It fails over between ledger members. */
 package io.epochstore.admin.client;

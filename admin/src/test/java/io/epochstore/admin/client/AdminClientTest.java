@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.core.map.OperationType;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
     private static final OperationRequest DRAIN = OperationRequest.of(OperationType.DRAIN, List.of("node-1"));
@@ -32,7 +35,7 @@ class AdminClientTest {
     void failsOverWithTheSameIdempotencyKey() throws IOException {
         try (var client = createClient(
                 startMember(504, "{'code': 'OUTCOME_UNKNOWN'}"), startMember(202, "{'id': 7, 'state': 'running'}"))) {
-            assertThat(client.submitOperation(DRAIN, "key").id()).isEqualTo("7");
+            assertThat(client.submitOperation(DRAIN, "key").id()).isEqualTo(7);
         }
         assertThat(idempotencyKeys).containsExactly("key", "key");
     }
@@ -66,6 +69,17 @@ class AdminClientTest {
                 var minorityClient = createClient(staleMember, startMember(503, "{}"))) {
             assertThat(client.getStatus().epoch()).isEqualTo(9);
             assertThat(minorityClient.getStatus().epoch()).isEqualTo(4);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<html>", "[]", "{'nodes': 3}"})
+    void reportsAResponseOfAnotherSchemaAsInvalid(String body) throws IOException {
+        try (var client = createClient(startMember(200, body))) {
+            assertThatThrownBy(client::listNodes)
+                    .isInstanceOfSatisfying(
+                            AdminException.class,
+                            e -> assertThat(e.getCode()).isEqualTo(AdminException.INVALID_RESPONSE));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.admin.api.LedgerStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.driver.DriverCredentials;
@@ -27,7 +28,6 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** The workload and the existing cluster of a distributed run. */
 final class RemoteOptions {
@@ -67,13 +67,10 @@ final class RemoteOptions {
     ClusterAccess connectCluster(Supervisor supervisor) throws IOException {
         String token = readToken();
         AdminClient admin = new AdminClient(adminUrls, token, findSslContext());
-        List<Endpoint> seeds = admin.getDocument("/v1/nodes")
-                .path("nodes")
-                .valueStream()
-                .filter(node -> node.path("health").asString().equalsIgnoreCase(NodeHealth.UP.name()))
-                .filter(node -> !node.path("state").asString().equalsIgnoreCase(NodeState.RETIRED.name()))
-                .map(node -> Endpoint.parse(node.path("name").asString() + "="
-                        + node.path("address").asString()))
+        List<Endpoint> seeds = admin.listNodes().stream()
+                .filter(node -> node.health() == NodeHealth.UP)
+                .filter(node -> node.state() != NodeState.RETIRED)
+                .map(node -> Endpoint.parse(node.name() + "=" + node.address()))
                 .toList();
         if (seeds.isEmpty()) {
             throw new BenchException("the cluster at %s has no storage node that is up", adminUrls);
@@ -108,10 +105,8 @@ final class RemoteOptions {
 
     private static Map<String, URI> readMemberUrls(AdminClient admin) {
         Map<String, URI> urls = new TreeMap<>();
-        for (JsonNode member : admin.getDocument("/v1/ledger/members").path("members")) {
-            urls.put(
-                    member.path("name").asString(),
-                    URI.create(member.path("admin_url").asString()));
+        for (LedgerStatus.Member member : admin.getLedgerStatus().members()) {
+            urls.put(member.name(), URI.create(member.adminUrl()));
         }
         return urls;
     }

@@ -1,5 +1,7 @@
 package io.epochstore.bench.driver;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.ErrorResponse;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.common.Json;
 import io.epochstore.core.Digest;
@@ -227,13 +229,8 @@ public final class HttpDriver implements BlobDriver {
                 return Reply.DONE;
             }
             try {
-                JsonNode document = Json.MAPPER.readTree(responseBody.toByteArray());
-                return status == 200
-                        ? new Reply.Existence(
-                                parseDigests(document.path("missing")), parseDigests(document.path("undecided")))
-                        : new Reply.Failed(
-                                document.path("code").asString("HTTP_" + status),
-                                document.path("message").asString(""));
+                return parseDocument(
+                        status, Json.MAPPER.readTree(responseBody.toByteArray()).asObject());
             } catch (JacksonException | IllegalArgumentException e) {
                 return new Reply.Failed("HTTP_" + status, "invalid response body: " + e.getMessage());
             }
@@ -259,9 +256,13 @@ public final class HttpDriver implements BlobDriver {
         }
     }
 
-    private static List<Digest> parseDigests(JsonNode array) {
-        return array.valueStream()
-                .map(digest -> Digest.parse(digest.asString()))
-                .toList();
+    private static Reply parseDocument(int status, JsonNode document) {
+        if (status == 200) {
+            return AdminJson.parseDocument(document, Reply.Existence.class);
+        }
+        ErrorResponse error = AdminJson.parseDocument(document, ErrorResponse.class);
+        return new Reply.Failed(
+                Objects.requireNonNullElse(error.code(), "HTTP_" + status),
+                Objects.requireNonNullElse(error.message(), ""));
     }
 }

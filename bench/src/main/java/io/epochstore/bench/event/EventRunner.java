@@ -1,5 +1,6 @@
 package io.epochstore.bench.event;
 
+import io.epochstore.admin.api.AdminJson;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.Fault;
@@ -200,15 +201,15 @@ public final class EventRunner implements AutoCloseable {
             return "refused: " + activeOperator.requireRefusal(action, progress.names, chooseMemberForRefusal());
         }
         LossDeclarer declarer = new LossDeclarer(activeOperator, clock, faults, progress);
-        String operationId = activeOperator.submitUntilAccepted(action, progress.names, error -> {
+        long operationId = activeOperator.submitUntilAccepted(action, progress.names, error -> {
             progress.outcome = "not accepted: %s %s".formatted(error.getCode(), error.getMessage());
-            declarer.observeResponse(error.getBody());
+            declarer.observeBlockers(error.listBlockers());
         });
         progress.acceptedNanos = clock.readNanos();
         progress.acceptance.countDown();
         activeOperator.waitUntilDone(operationId, operation -> {
-            progress.outcome = operation.toString();
-            declarer.observeResponse(operation);
+            progress.outcome = AdminJson.createDocument(operation).toString();
+            declarer.observeBlockers(operation.blockers());
         });
         return "done";
     }

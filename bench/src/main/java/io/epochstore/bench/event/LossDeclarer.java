@@ -1,11 +1,11 @@
 package io.epochstore.bench.event;
 
+import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.workload.Action;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Declares the killed nodes of one {@code retire} event lost if only a missing cover blocks it, as the runbook does. */
 final class LossDeclarer {
@@ -25,9 +25,9 @@ final class LossDeclarer {
         this.progress = progress;
     }
 
-    /** Takes each refusal of the event's request, and each state of its operation. */
-    void observeResponse(JsonNode response) {
-        if (progress.event.action() != Action.RETIRE || !isBlockedOnlyByCover(response)) {
+    /** Takes the blockers of each refusal of the event's request, and of each state of its operation. */
+    void observeBlockers(List<OperationBlocker> blockers) {
+        if (progress.event.action() != Action.RETIRE || !isBlockedOnlyByCover(blockers)) {
             blockedSinceNanos = null;
         } else if (blockedSinceNanos == null) {
             blockedSinceNanos = clock.readNanos();
@@ -46,10 +46,8 @@ final class LossDeclarer {
         }
     }
 
-    private static boolean isBlockedOnlyByCover(JsonNode response) {
-        JsonNode blockers = response.path("blockers");
+    private static boolean isBlockedOnlyByCover(List<OperationBlocker> blockers) {
         return !blockers.isEmpty()
-                && blockers.valueStream()
-                        .allMatch(blocker -> blocker.path("code").asString("").equals("NO_COVER"));
+                && blockers.stream().allMatch(blocker -> blocker.code().equals("NO_COVER"));
     }
 }

@@ -1,19 +1,20 @@
 package io.epochstore.bench.event;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.workload.Action;
 import io.epochstore.common.Polling;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
 
 /** Sends operator events to the admin API. Its waits end only by an interrupt. Thread-safe. */
 public final class Operator {
@@ -30,13 +31,13 @@ public final class Operator {
     }
 
     /** Repeats the request until it is accepted, and returns the operation's ID. Each error goes to {@code errorListener}. */
-    public String submitUntilAccepted(Action action, List<String> names, Consumer<AdminException> errorListener) {
+    public long submitUntilAccepted(Action action, List<String> names, Consumer<AdminException> errorListener) {
         String idempotencyKey = UUID.randomUUID().toString();
         boolean isOutcomeUnknown = false;
         while (true) {
             try {
                 OperationStatus operation = admin.submitOperation(createRequest(action, names), idempotencyKey);
-                if (operation.state() != OperationStatus.State.REFUSED) {
+                if (operation.state() != OperationState.REFUSED) {
                     return operation.id();
                 }
                 isOutcomeUnknown = false;
@@ -53,11 +54,10 @@ public final class Operator {
     }
 
     /** Waits until the operation is done, or throws a {@link BenchException} if it ends otherwise. */
-    public void waitUntilDone(String operationId, Consumer<JsonNode> progressListener) {
-        OperationStatus operation = admin.waitForOperation(
-                operationId, UNLIMITED, progress -> progressListener.accept(progress.document()));
-        if (operation.state() != OperationStatus.State.DONE) {
-            throw new BenchException("ended as %s", operation.document());
+    public void waitUntilDone(long operationId, Consumer<OperationStatus> progressListener) {
+        OperationStatus operation = admin.waitForOperation(operationId, UNLIMITED, progressListener);
+        if (operation.state() != OperationState.DONE) {
+            throw new BenchException("ended as %s", AdminJson.createDocument(operation));
         }
     }
 
@@ -66,7 +66,7 @@ public final class Operator {
         try {
             return admin.submitOperation(createRequest(OperationType.DECLARE_LOSS, names))
                             .state()
-                    != OperationStatus.State.REFUSED;
+                    != OperationState.REFUSED;
         } catch (AdminException e) {
             return false;
         }
@@ -76,7 +76,8 @@ public final class Operator {
     String requireRefusal(Action action, List<String> names, String memberName) {
         try (AdminClient member = memberClients.apply(memberName)) {
             OperationStatus operation = member.submitOperation(createRequest(action, names));
-            throw new BenchException("expected a refusal, but %s answered %s", memberName, operation.document());
+            throw new BenchException(
+                    "expected a refusal, but %s answered %s", memberName, AdminJson.createDocument(operation));
         } catch (AdminException e) {
             if (!e.isRefusal()) {
                 throw new BenchException(

@@ -33,6 +33,9 @@ public record GeneratorResult(
         List<SecondStatistics.Snapshot> series) {
     public static final int FORMAT_VERSION = 1;
 
+    /** The field that every format has. */
+    private record Header(int formatVersion) {}
+
     /** What all generators of one run have in common. */
     public record Run(
             String workloadName,
@@ -70,8 +73,8 @@ public record GeneratorResult(
     public static GeneratorResult readFile(Path file) {
         try {
             JsonNode document = Json.MAPPER.readTree(Files.readAllBytes(file));
-            int version = document.path("format_version").asInt(0);
-            if (version != FORMAT_VERSION || !document.has("series")) {
+            if (!document.has("series")
+                    || Json.MAPPER.treeToValue(document, Header.class).formatVersion() != FORMAT_VERSION) {
                 throw new BenchException(
                         "%s is not a generator's result file of format_version %d", file, FORMAT_VERSION);
             }

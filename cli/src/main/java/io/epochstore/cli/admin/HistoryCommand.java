@@ -1,5 +1,8 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.History;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
@@ -9,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** Shows who changed what, and why. */
 @Command(name = "history", description = "Show the decision behind each epoch.")
@@ -32,22 +34,22 @@ public final class HistoryCommand implements Runnable {
 
     @Override
     public void run() {
-        JsonNode document = connection.callAdmin(client -> {
+        AdminResponse<History> response = connection.callAdmin(client -> {
             long firstEpoch = afterEpoch != null
                     ? afterEpoch
                     : Math.max(0, Objects.requireNonNullElse(client.getStatus().epoch(), 0L) - limit);
-            return client.getDocument("/v1/history?after_epoch=%d&limit=%d".formatted(firstEpoch, limit));
+            return client.requestHistory(firstEpoch, limit);
         });
-        output.printResult(document, () -> {
+        output.printResponse(response, history -> {
             Table table = new Table("EPOCH", "TIME", "TYPE", "NODES", "OPERATOR", "REASON");
-            for (JsonNode entry : document.path("entries")) {
+            for (HistoryEntry entry : history.entries()) {
                 table.addRow(
-                        entry.path("epoch"),
-                        entry.path("time"),
-                        entry.path("type"),
-                        Formats.formatNames(entry.path("nodes")),
-                        entry.path("operator"),
-                        entry.path("reason"));
+                        entry.epoch(),
+                        entry.time(),
+                        entry.type(),
+                        Formats.formatNames(entry.nodes()),
+                        entry.operator(),
+                        entry.reason());
             }
             return table.formatRows();
         });

@@ -1,14 +1,15 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
 import io.epochstore.core.Digest;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** Shows where a blob is. */
 @Command(name = "locate", description = "Show the nodes that should hold a blob, and those that do.")
@@ -25,15 +26,12 @@ public final class LocateCommand implements Runnable {
 
     @Override
     public void run() {
-        JsonNode document = connection.getDocument("/v1/blobs/" + digest);
-        output.printResult(
-                document,
-                () -> "partition  %s%ncurrent    %s%nholders    %s"
+        output.printResponse(
+                connection.sendRequest(AdminRoute.BLOB.withArgument(Objects.requireNonNull(digest))),
+                location -> "partition  %s%ncurrent    %s%nholders    %s"
                         .formatted(
-                                Formats.formatText(document.path("partition")),
-                                Formats.formatNames(document.path("current")),
-                                document.path("holders").isEmpty()
-                                        ? "none"
-                                        : Formats.formatNames(document.path("holders"))));
+                                location.partition(),
+                                Formats.formatNames(location.current()),
+                                location.holders().isEmpty() ? "none" : Formats.formatNames(location.holders())));
     }
 }

@@ -1,9 +1,12 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.NodeList;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.NodeStatus;
-import io.epochstore.admin.client.OperationRequest;
-import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.ExitCode;
@@ -19,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** Lists the storage nodes and changes their states. */
 @Command(name = "node", description = "List, add, drain, patch and retire storage nodes.")
@@ -55,13 +57,13 @@ public final class NodeCommand {
 
     @Command(name = "list", description = "List the nodes.")
     void listNodes(@Mixin NodeSelection selection) {
-        JsonNode document = connection.callAdmin(client -> {
-            JsonNode allNodes = client.getDocument("/v1/nodes");
+        AdminResponse<NodeList> response = connection.callAdmin(client -> {
+            AdminResponse<NodeList> allNodes = client.sendRequest(AdminRoute.NODES);
             return selection.isEmpty()
                     ? allNodes
                     : NodeTable.retainNodes(allNodes, selection.resolveNames(client, _ -> true));
         });
-        output.printResult(document, () -> NodeTable.formatNodes(document.path("nodes")));
+        output.printResponse(response, list -> NodeTable.formatNodes(list.nodes()));
     }
 
     @Command(name = "add", description = "Admit PENDING nodes and rebalance.")
@@ -130,56 +132,56 @@ public final class NodeCommand {
                 return;
             }
             var request = new OperationRequest(
-                    type,
+                    type.getKey(),
                     names,
                     digests.stream().map(Digest::toString).toList(),
+                    null,
                     options.reason,
-                    false,
+                    options.isDryRun,
                     options.expectedEpoch);
+            AdminResponse<OperationStatus> response = client.sendRequest(AdminRoute.SUBMIT_OPERATION, request);
             if (options.isDryRun) {
-                JsonNode preview = client.previewOperation(request);
-                output.printResult(preview, () -> formatPreview(preview));
+                output.printResponse(response, NodeCommand::formatPreview);
                 return;
             }
-            OperationStatus operation = client.submitOperation(request);
+            OperationStatus operation = response.value();
             if (!options.isDetached && !operation.isFinished()) {
-                Output.printProgress(
-                        OperationText.formatTitle(operation.document()) + ": accepted; Ctrl-C ends only the wait");
+                Output.printProgress(OperationText.formatTitle(operation) + ": accepted; Ctrl-C ends only the wait");
             }
-            JsonNode document =
-                    options.isDetached ? operation.document() : options.waiter.waitUntilDone(client, operation.id());
-            output.printResult(document, () -> OperationText.formatSummary(document));
+            output.printResponse(
+                    options.isDetached ? response : options.waiter.waitUntilDone(client, operation.id()),
+                    OperationText::formatSummary);
         }
     }
 
-    /** Decides which nodes of a rack are meant. A node that is named is always sent to the ledger. */
+    /**
+     * Decides which nodes of a rack are meant. A node that is named is always sent to the ledger. A removal also
+     * includes a node in a state that only a newer release has, since the operator may stop the whole rack afterwards.
+     */
     private static boolean isApplicable(OperationType type, NodeStatus node) {
         NodeState state = node.state();
         return switch (type) {
             case ADD -> state == NodeState.PENDING;
             case DRAIN -> state != NodeState.PENDING && state != NodeState.RETIRED;
-            case MAINTENANCE -> state == NodeState.ACTIVE || state.isMaintenance();
-            case RESUME -> state.isMaintenance() || state == NodeState.DRAINING || state == NodeState.DRAINED;
+            case MAINTENANCE -> state == null || state == NodeState.ACTIVE || state.isMaintenance();
+            case RESUME ->
+                (state != null && state.isMaintenance()) || state == NodeState.DRAINING || state == NodeState.DRAINED;
             case RETIRE -> state != NodeState.RETIRED;
             case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
         };
     }
 
-    private static String formatPreview(JsonNode preview) {
-        if (preview.path("type").asString().equals("declare_loss")) {
+    private static String formatPreview(OperationStatus preview) {
+        if (preview.type() == OperationType.DECLARE_LOSS) {
             return "dry run: %s would be accepted; %d partitions may lose blobs"
-                    .formatted(
-                            OperationText.formatRequest(preview),
-                            preview.path("affected_partitions").asLong(0));
+                    .formatted(OperationText.formatRequest(preview), preview.affectedPartitions());
         }
         return "dry run: %s would be accepted; it affects %d partitions and moves about %s%s"
                 .formatted(
                         OperationText.formatRequest(preview),
                         // The nodes of an add have no partitions yet.
-                        Math.max(
-                                preview.path("affected_partitions").asLong(0),
-                                preview.path("partitions_left").asLong(0)),
-                        Formats.formatBytes(preview.path("bytes_left").asLong(0)),
-                        OperationText.formatBlockers(preview));
+                        Math.max(preview.affectedPartitions(), preview.partitionsLeft()),
+                        Formats.formatBytes(preview.bytesLeft()),
+                        OperationText.formatBlockers(preview.blockers()));
     }
 }

@@ -1,7 +1,7 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.NodeStatus;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import java.util.ArrayList;

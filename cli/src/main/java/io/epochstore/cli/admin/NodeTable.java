@@ -1,5 +1,9 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.NodeList;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
@@ -8,33 +12,32 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 
 /** The output of {@code node list}. */
 final class NodeTable {
     /** Shorter names first, which puts node-9 before node-10. */
-    private static final Comparator<JsonNode> NAME_ORDER = Comparator.comparing(
-            node -> node.path("name").asString(),
-            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+    private static final Comparator<NodeStatus> NAME_ORDER = Comparator.comparing(
+            NodeStatus::name, Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
 
     private NodeTable() {}
 
-    static JsonNode retainNodes(JsonNode document, List<String> names) {
-        List<String> knownNames = document.path("nodes")
-                .valueStream()
-                .map(node -> node.path("name").asString())
-                .toList();
+    /** Returns {@code response} with only the named nodes, which keep the fields that this release does not know. */
+    static AdminResponse<NodeList> retainNodes(AdminResponse<NodeList> response, List<String> names) {
+        List<String> knownNames =
+                response.value().nodes().stream().map(NodeStatus::name).toList();
         List<String> unknownNames =
                 names.stream().filter(name -> !knownNames.contains(name)).toList();
         if (!unknownNames.isEmpty()) {
             throw new CommandException(ExitCode.ERROR, "UNKNOWN_NODE", "unknown nodes " + unknownNames);
         }
-        ((ArrayNode) document.path("nodes"))
-                .removeIf(node -> !names.contains(node.path("name").asString()));
-        return document;
+        JsonNode document = response.document().deepCopy();
+        document.withArrayProperty("nodes")
+                .removeIf(node -> !names.contains(
+                        AdminJson.parseDocument(node, NodeStatus.class).name()));
+        return new AdminResponse<>(AdminJson.parseDocument(document, NodeList.class), document);
     }
 
-    static String formatNodes(JsonNode nodes) {
+    static String formatNodes(List<NodeStatus> nodes) {
         Table table = new Table(
                 "NAME",
                 "RACK",
@@ -48,47 +51,46 @@ final class NodeTable {
                 "USED",
                 "FREE",
                 "NOTES");
-        for (JsonNode node : nodes.valueStream().sorted(NAME_ORDER).toList()) {
+        for (NodeStatus node : nodes.stream().sorted(NAME_ORDER).toList()) {
             table.addRow(
-                    node.path("name"),
-                    node.path("rack"),
-                    node.path("host"),
-                    node.path("state"),
-                    node.path("health"),
-                    node.path("version"),
-                    node.path("last_heartbeat_epoch"),
-                    node.path("partition_count"),
-                    Formats.formatCount(node.path("blob_count").asLong(0)),
-                    Formats.formatBytes(node.path("used_bytes").asLong(0)),
-                    Formats.formatBytes(node.path("free_bytes").asLong(0)),
+                    node.name(),
+                    node.rack(),
+                    node.host(),
+                    node.stateName(),
+                    node.healthName(),
+                    node.version(),
+                    node.lastHeartbeatEpoch(),
+                    node.partitionCount(),
+                    Formats.formatCount(node.blobCount()),
+                    Formats.formatBytes(node.usedBytes()),
+                    Formats.formatBytes(node.freeBytes()),
                     String.join("; ", listNotes(node)));
         }
         return table.formatRows();
     }
 
-    private static List<String> listNotes(JsonNode node) {
+    private static List<String> listNotes(NodeStatus node) {
         List<String> notes = new ArrayList<>();
-        if (node.path("safe_to_stop").asBoolean(false)) {
+        if (node.safeToStop()) {
             notes.add("safe to stop");
         }
-        if (node.path("suspected").asBoolean(false)) {
-            notes.add("suspected by " + Formats.formatNames(node.path("suspected_by")));
+        if (node.suspected()) {
+            notes.add("suspected by " + Formats.formatNames(node.suspectedBy()));
         }
-        if (!node.path("disk_healthy").asBoolean(true)) {
+        if (!node.diskHealthy()) {
             notes.add("disk unhealthy");
         }
-        if (!node.path("reachable").asBoolean(true)) {
+        if (!node.reachable()) {
             notes.add("unreachable");
         }
-        if (node.path("full").asBoolean(false)) {
+        if (node.full()) {
             notes.add("full");
         }
-        if (node.path("lagging_partition_count").asLong(0) > 0) {
-            notes.add("lags in %d partitions"
-                    .formatted(node.path("lagging_partition_count").asLong()));
+        if (node.laggingPartitionCount() > 0) {
+            notes.add("lags in %d partitions".formatted(node.laggingPartitionCount()));
         }
-        if (node.path("damaged_blob_count").asLong(0) > 0) {
-            notes.add(node.path("damaged_blob_count").asLong() + " damaged copies");
+        if (node.damagedBlobCount() > 0) {
+            notes.add(node.damagedBlobCount() + " damaged copies");
         }
         return notes;
     }

@@ -1,5 +1,8 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
@@ -7,7 +10,6 @@ import io.epochstore.cli.common.Table;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** Shows, awaits and cancels operations. */
 @Command(name = "operation", description = "List, show, wait for or cancel operations.")
@@ -20,18 +22,17 @@ public final class OperationCommand {
 
     @Command(name = "list", description = "List the active and the recent operations.")
     void listOperations() {
-        JsonNode document = connection.getDocument("/v1/operations");
-        output.printResult(document, () -> {
+        output.printResponse(connection.sendRequest(AdminRoute.OPERATIONS), list -> {
             Table table = new Table("ID", "TYPE", "STATE", "LEFT", "NODES", "OPERATOR", "REASON");
-            for (JsonNode operation : document.path("operations")) {
+            for (OperationStatus operation : list.operations()) {
                 table.addRow(
-                        operation.path("id"),
-                        operation.path("type"),
-                        operation.path("state"),
-                        Formats.formatBytes(operation.path("bytes_left").asLong(0)),
-                        Formats.formatNames(operation.path("nodes")),
-                        operation.path("operator"),
-                        operation.path("reason"));
+                        operation.id(),
+                        operation.typeName(),
+                        operation.stateName(),
+                        Formats.formatBytes(operation.bytesLeft()),
+                        Formats.formatNames(operation.nodes()),
+                        operation.operator(),
+                        operation.reason());
             }
             return table.formatRows();
         });
@@ -39,23 +40,25 @@ public final class OperationCommand {
 
     @Command(name = "show", description = "Show an operation's progress, and what blocks it.")
     void showOperation(@Parameters(paramLabel = "ID") String id) {
-        printOperation(connection.callAdmin(client -> client.getOperation(id).document()));
+        printOperation(connection.sendRequest(AdminRoute.OPERATION.withArgument(id)));
     }
 
     @Command(name = "wait", description = "Wait until an operation is done.")
     void waitForOperation(@Parameters(paramLabel = "ID") String id, @Mixin OperationWaiter waiter) {
         printOperation(connection.callAdmin(client -> {
-            client.getOperation(id); // Fails at once if no ledger member answers, whereas the wait rides out an outage.
-            return waiter.waitUntilDone(client, id);
+            // Fails at once if no ledger member answers, whereas the wait rides out an outage.
+            OperationStatus operation =
+                    client.sendRequest(AdminRoute.OPERATION.withArgument(id)).value();
+            return waiter.waitUntilDone(client, operation.id());
         }));
     }
 
     @Command(name = "cancel", description = "Cancel an active operation.")
     void cancelOperation(@Parameters(paramLabel = "ID") String id) {
-        printOperation(connection.callAdmin(client -> client.cancelOperation(id).document()));
+        printOperation(connection.sendRequest(AdminRoute.CANCEL_OPERATION.withArgument(id)));
     }
 
-    private void printOperation(JsonNode document) {
-        output.printResult(document, () -> OperationText.formatSummary(document));
+    private void printOperation(AdminResponse<OperationStatus> response) {
+        output.printResponse(response, OperationText::formatSummary);
     }
 }

@@ -4,65 +4,65 @@ import static io.epochstore.cli.common.Formats.formatBytes;
 import static io.epochstore.cli.common.Formats.formatNames;
 import static io.epochstore.cli.common.Formats.formatText;
 
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.ProgressBar;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
 
-/** The admin API's operation document as text. */
+/** An operation as text. */
 public final class OperationText {
     private OperationText() {}
 
     /** Returns one indented line for each blocker, each after a line break. */
-    public static String formatBlockers(JsonNode document) {
+    public static String formatBlockers(List<OperationBlocker> blockers) {
         StringBuilder text = new StringBuilder();
-        for (JsonNode blocker : document.path("blockers")) {
-            text.append("\n  %s: %s".formatted(formatText(blocker.path("code")), formatText(blocker.path("message"))));
-            for (String field : List.of("nodes", "partitions", "digests")) {
-                if (!blocker.path(field).isEmpty()) {
-                    text.append("\n    %s: %s".formatted(field, formatNames(blocker.path(field))));
-                }
-            }
+        for (OperationBlocker blocker : blockers) {
+            text.append("\n  %s: %s".formatted(formatText(blocker.code()), formatText(blocker.message())));
+            text.append(formatList("nodes", blocker.nodes()))
+                    .append(formatList("partitions", blocker.partitions()))
+                    .append(formatList("digests", blocker.digests()));
         }
         return text.toString();
     }
 
-    /** Returns, for example, {@code operation 7 (drain node-1, node-2)}. */
-    static String formatTitle(JsonNode operation) {
-        return "operation %s (%s)".formatted(formatText(operation.path("id")), formatRequest(operation));
+    private static String formatList(String label, List<?> values) {
+        return values.isEmpty() ? "" : "\n    %s: %s".formatted(label, formatNames(values));
     }
 
-    static String formatRequest(JsonNode operation) {
-        return (formatText(operation.path("type")) + " " + formatNames(operation.path("nodes"))).strip();
+    /** Returns, for example, {@code operation 7 (drain node-1, node-2)}. */
+    static String formatTitle(OperationStatus operation) {
+        return "operation %s (%s)".formatted(operation.id(), formatRequest(operation));
+    }
+
+    static String formatRequest(OperationStatus operation) {
+        return (formatText(operation.typeName()) + " " + formatNames(operation.nodes())).strip();
     }
 
     /** Returns the completed part, from 0 to 1, by bytes, or by partitions if there are no bytes to copy. */
-    static double computeFraction(JsonNode operation) {
-        long bytesTotal = operation.path("bytes_total").asLong(0);
+    static double computeFraction(OperationStatus operation) {
+        long bytesTotal = operation.bytesTotal();
         return bytesTotal > 0
-                ? 1 - operation.path("bytes_left").asDouble(0) / bytesTotal
-                : 1
-                        - operation.path("partitions_left").asDouble(0)
-                                / Math.max(
-                                        1, operation.path("affected_partitions").asLong(0));
+                ? 1 - (double) operation.bytesLeft() / bytesTotal
+                : 1 - (double) operation.partitionsLeft() / Math.max(1, operation.affectedPartitions());
     }
 
-    static String formatRemainingWork(JsonNode operation) {
-        JsonNode secondsLeft = operation.path("estimated_seconds_left");
+    static String formatRemainingWork(OperationStatus operation) {
+        Long secondsLeft = operation.estimatedSecondsLeft();
         return "%s in %d partitions left, %s/s%s"
                 .formatted(
-                        formatBytes(operation.path("bytes_left").asLong(0)),
-                        operation.path("partitions_left").asLong(0),
-                        formatBytes(operation.path("bytes_per_second").asLong(0)),
-                        secondsLeft.isNumber() ? ", about " + Formats.formatSeconds(secondsLeft.asLong()) : "");
+                        formatBytes(operation.bytesLeft()),
+                        operation.partitionsLeft(),
+                        formatBytes(operation.bytesPerSecond()),
+                        secondsLeft != null ? ", about " + Formats.formatSeconds(secondsLeft) : "");
     }
 
     /** Returns the title and state, and for an active operation its progress and blockers. */
-    static String formatSummary(JsonNode operation) {
-        String state = formatText(operation.path("state"));
-        String progress = state.equals("running") || state.equals("blocked")
+    static String formatSummary(OperationStatus operation) {
+        String state = formatText(operation.stateName());
+        String progress = !operation.isFinished()
                 ? " %s %s".formatted(ProgressBar.formatBar(computeFraction(operation)), formatRemainingWork(operation))
                 : "";
-        return "%s: %s%s%s".formatted(formatTitle(operation), state, progress, formatBlockers(operation));
+        return "%s: %s%s%s".formatted(formatTitle(operation), state, progress, formatBlockers(operation.blockers()));
     }
 }

@@ -1,15 +1,17 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
-import io.epochstore.admin.client.OperationStatus;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
+import io.epochstore.core.map.OperationState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** Waits for operations and shows their progress. Neither a timeout nor Ctrl-C affects the operation. */
 final class OperationWaiter {
@@ -22,30 +24,32 @@ final class OperationWaiter {
             description = "Stop waiting after this time, such as 10m, with exit code 5. The operation continues.")
     Duration timeout = MAX_TIMEOUT;
 
-    /** Returns the operation's final document once it is done, or throws if it ends in any other way. */
-    JsonNode waitUntilDone(AdminClient client, String id) {
+    /** Returns the operation's final response once it is done, or throws if it ends in any other way. */
+    AdminResponse<OperationStatus> waitUntilDone(AdminClient client, long id) {
         AtomicReference<String> shownBlockers = new AtomicReference<>("");
-        OperationStatus result;
+        AdminResponse<OperationStatus> response;
         try (ProgressBar bar = new ProgressBar()) {
-            result = client.waitForOperation(id, timeout, operation -> {
-                JsonNode document = operation.document();
-                String blockers =
-                        document.path("blockers").findValuesAsString("code").toString();
-                if (operation.state() == OperationStatus.State.BLOCKED
+            response = client.waitForFinalResponse(id, timeout, operation -> {
+                String blockers = operation.blockers().stream()
+                        .map(OperationBlocker::code)
+                        .toList()
+                        .toString();
+                if (operation.state() == OperationState.BLOCKED
                         && !blockers.equals(shownBlockers.getAndSet(blockers))) {
                     bar.clearLine();
-                    Output.printProgress(OperationText.formatSummary(document));
+                    Output.printProgress(OperationText.formatSummary(operation));
                 }
                 bar.showProgress(
-                        OperationText.computeFraction(document), () -> OperationText.formatRemainingWork(document));
+                        OperationText.computeFraction(operation), () -> OperationText.formatRemainingWork(operation));
             });
         }
-        if (result.state() != OperationStatus.State.DONE) {
+        OperationStatus result = response.value();
+        if (result.state() != OperationState.DONE) {
             throw new CommandException(
-                    result.state() == OperationStatus.State.REFUSED ? ExitCode.UNSAFE : ExitCode.ERROR,
-                    OperationText.formatSummary(result.document()),
-                    result.document());
+                    result.state() == OperationState.REFUSED ? ExitCode.UNSAFE : ExitCode.ERROR,
+                    OperationText.formatSummary(result),
+                    response.document());
         }
-        return result.document();
+        return response;
     }
 }

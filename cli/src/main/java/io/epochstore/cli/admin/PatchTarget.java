@@ -1,6 +1,6 @@
 package io.epochstore.cli.admin;
 
-import io.epochstore.admin.client.NodeStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.NodeState;
 import java.io.File;
 import java.io.IOException;

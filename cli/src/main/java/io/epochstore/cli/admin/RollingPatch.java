@@ -1,9 +1,10 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.LedgerStatus;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.admin.client.NodeStatus;
-import io.epochstore.admin.client.OperationRequest;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
@@ -18,10 +19,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -182,7 +182,7 @@ final class RollingPatch {
 
     /** Waits for a quorum first, since the command may have restarted a ledger member too. */
     private void resumeNodes(AdminClient client, List<String> names) {
-        AtomicReference<String> operationId = new AtomicReference<>("");
+        AtomicLong operationId = new AtomicLong();
         waitUntil(client, "the ledger to accept the resume of " + names, waiter.timeout, () -> {
             boolean isAccepted = isAccepted(client, OperationType.RESUME, names);
             if (isAccepted) {
@@ -190,7 +190,7 @@ final class RollingPatch {
             }
             return isAccepted;
         });
-        waiter.waitUntilDone(client, Objects.requireNonNull(operationId.get()));
+        waiter.waitUntilDone(client, operationId.get());
     }
 
     /** Waits for a fresh list in which all of {@code names} are safe to stop, and returns those nodes by name. */
@@ -244,7 +244,7 @@ final class RollingPatch {
     }
 
     /** Returns the operation's ID. */
-    private String submitOperation(AdminClient client, OperationType type, List<String> names) {
+    private long submitOperation(AdminClient client, OperationType type, List<String> names) {
         return client.submitOperation(OperationRequest.of(type, names).withReason(reason))
                 .id();
     }
@@ -262,13 +262,14 @@ final class RollingPatch {
     }
 
     private static Set<String> listMemberHosts(AdminClient client) {
-        return client.getDocument("/v1/ledger/members").findValuesAsString("admin_url").stream()
-                .map(url -> URI.create(url).getHost())
+        return client.getLedgerStatus().members().stream()
+                .map(member -> URI.create(member.adminUrl()).getHost())
                 .collect(Collectors.toSet());
     }
 
     private static boolean areAllMembersReady(AdminClient client) {
-        return Set.of("leader", "follower")
-                .containsAll(client.getDocument("/v1/ledger/members").findValuesAsString("role"));
+        return client.getLedgerStatus().members().stream()
+                .allMatch(member ->
+                        member.role() == LedgerStatus.Role.LEADER || member.role() == LedgerStatus.Role.FOLLOWER);
     }
 }

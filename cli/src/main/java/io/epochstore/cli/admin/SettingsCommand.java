@@ -1,5 +1,7 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.SettingList;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** Reads and changes the cluster-wide settings. */
 @Command(name = "settings", description = "Show or change the cluster-wide settings.")
@@ -26,12 +27,11 @@ public final class SettingsCommand {
     @Command(name = "get", description = "Show all settings, or the value of one.")
     void getSettings(@Parameters(paramLabel = "KEY", arity = "0..1") @Nullable String key) {
         Setting setting = key == null ? null : Setting.parseKey(key);
-        JsonNode document = connection.getDocument("/v1/settings");
-        output.printResult(
-                document,
-                () -> setting == null
-                        ? formatSettings(document)
-                        : Formats.formatText(document.path("settings").path(setting.getKey())));
+        output.printResponse(
+                connection.sendRequest(AdminRoute.SETTINGS),
+                list -> setting == null
+                        ? formatSettings(list)
+                        : Formats.formatText(list.settings().get(setting.getKey())));
     }
 
     @Command(name = "set", description = "Change settings, all or none, without a restart.")
@@ -39,19 +39,19 @@ public final class SettingsCommand {
         Map<String, String> valuesByKey = new TreeMap<>();
         values.forEach((key, value) -> valuesByKey.put(Setting.parseKey(key).getKey(), value));
         valuesByKey.forEach(Settings.DEFAULTS::withValue);
-        JsonNode document = connection.callAdmin(client -> client.updateSettings(valuesByKey));
-        output.printResult(document, () -> formatSettings(document));
+        output.printResponse(
+                connection.callAdmin(client -> client.sendRequest(AdminRoute.CHANGE_SETTINGS, valuesByKey)),
+                SettingsCommand::formatSettings);
     }
 
-    private static String formatSettings(JsonNode document) {
+    private static String formatSettings(SettingList list) {
         Table table = new Table("KEY", "VALUE", "DEFAULT", "DESCRIPTION");
-        for (JsonNode definition : document.path("definitions")) {
-            JsonNode key = definition.path("key");
+        for (SettingList.Definition definition : list.definitions()) {
             table.addRow(
-                    key,
-                    document.path("settings").path(key.asString()),
-                    definition.path("default"),
-                    definition.path("description"));
+                    definition.key(),
+                    list.settings().get(definition.key()),
+                    definition.defaultValue(),
+                    definition.description());
         }
         return table.formatRows();
     }

@@ -4,15 +4,21 @@ import static io.epochstore.cli.common.Formats.formatBytes;
 import static io.epochstore.cli.common.Formats.formatCount;
 import static io.epochstore.cli.common.Formats.formatText;
 
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.Traffic;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import tools.jackson.databind.JsonNode;
 
 /** Shows the cluster on one screen: what is wrong first, and no node that is normal. */
 @Command(name = "status", description = "Show health, redundancy, traffic and active operations.")
@@ -25,67 +31,63 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        JsonNode cluster = connection.getDocument("/v1/cluster");
-        output.printResult(cluster, () -> formatStatus(cluster));
-        return cluster.path("stale").asBoolean(false) ? ExitCode.NO_QUORUM.getValue() : 0;
+        AdminResponse<ClusterStatus> response = connection.sendRequest(AdminRoute.CLUSTER);
+        output.printResponse(response, StatusCommand::formatStatus);
+        return response.isStale() ? ExitCode.NO_QUORUM.getValue() : 0;
     }
 
-    private static String formatStatus(JsonNode cluster) {
-        JsonNode traffic = cluster.path("traffic");
-        JsonNode leader = cluster.path("ledger").path("leader");
+    private static String formatStatus(ClusterStatus cluster) {
+        Traffic traffic = cluster.traffic();
+        String leader = cluster.ledger().leader();
         StringBuilder text = new StringBuilder();
-        appendField(text, "health", formatText(cluster.path("health")).toUpperCase(Locale.ROOT));
-        for (JsonNode check : cluster.path("checks")) {
-            String nodes = check.path("nodes").isEmpty() ? "" : " (" + Formats.formatNames(check.path("nodes")) + ")";
-            appendField(
-                    text,
-                    "",
-                    "%s: %s%s".formatted(formatText(check.path("code")), formatText(check.path("message")), nodes));
-            appendField(text, "", "  " + formatText(check.path("advice")));
+        appendField(text, "health", formatText(cluster.healthName()).toUpperCase(Locale.ROOT));
+        for (HealthCheck check : cluster.checks()) {
+            String nodes = check.nodes().isEmpty() ? "" : " (" + Formats.formatNames(check.nodes()) + ")";
+            appendField(text, "", "%s: %s%s".formatted(formatText(check.code()), formatText(check.message()), nodes));
+            appendField(text, "", "  " + formatText(check.advice()));
         }
-        appendField(text, "epoch", formatText(cluster.path("epoch")));
-        appendField(text, "ledger", leader.isString() ? "leader " + formatText(leader) : "no leader");
-        if (cluster.path("epoch").isNull()) {
+        appendField(text, "epoch", formatText(cluster.epoch()));
+        appendField(text, "ledger", leader != null ? "leader " + formatText(leader) : "no leader");
+        if (cluster.epoch() == null) {
             return text.toString(); // The member has not caught up, so its counts are not the cluster's.
         }
-        appendField(text, "version", formatText(cluster.path("cluster_version")));
-        appendField(
-                text,
-                "nodes",
-                formatCounts(cluster.path("nodes_by_state")) + "; " + formatCounts(cluster.path("nodes_by_health")));
+        appendField(text, "version", formatText(cluster.clusterVersion()));
+        appendField(text, "nodes", formatCounts(cluster.nodesByState()) + "; " + formatCounts(cluster.nodesByHealth()));
         appendField(
                 text,
                 "data",
                 "%s blobs, %s used, %s free, %s moved"
                         .formatted(
-                                formatCount(cluster.path("blob_count").asLong(0)),
-                                formatBytes(cluster.path("used_bytes").asLong(0)),
-                                formatBytes(cluster.path("free_bytes").asLong(0)),
-                                formatBytes(cluster.path("bytes_moved").asLong(0))));
+                                formatCount(cluster.blobCount()),
+                                formatBytes(cluster.usedBytes()),
+                                formatBytes(cluster.freeBytes()),
+                                formatBytes(cluster.bytesMoved())));
         appendField(
                 text,
                 "partitions",
                 "%s, of which %s unsettled"
-                        .formatted(
-                                formatCount(cluster.path("partition_count").asLong(0)),
-                                formatCount(cluster.path("unsettled_partitions").asLong(0))));
-        for (JsonNode level : cluster.path("redundancy")) {
-            if (level.path("partition_count").asLong(0) > 0
-                    || level.path("blob_count").asLong(0) > 0) {
+                        .formatted(formatCount(cluster.partitionCount()), formatCount(cluster.unsettledPartitions())));
+        for (ClusterStatus.Redundancy level : cluster.redundancy()) {
+            if (level.partitionCount() > 0 || level.blobCount() > 0) {
                 appendField(
                         text,
                         "",
                         "%s with %d live copies (%s blobs)"
                                 .formatted(
-                                        formatCount(
-                                                level.path("partition_count").asLong()),
-                                        level.path("live_copies").asLong(0),
-                                        formatCount(level.path("blob_count").asLong(0))));
+                                        formatCount(level.partitionCount()),
+                                        level.liveCopies(),
+                                        formatCount(level.blobCount())));
             }
         }
-        appendField(text, "reads", formatTraffic(traffic, "read"));
-        appendField(text, "writes", formatTraffic(traffic, "write"));
-        for (JsonNode operation : cluster.path("operations")) {
+        appendField(
+                text,
+                "reads",
+                formatTraffic(traffic.readsPerSecond(), traffic.readBytesPerSecond(), traffic.readP99Micros()));
+        appendField(
+                text,
+                "writes",
+                formatTraffic(traffic.writesPerSecond(), traffic.writeBytesPerSecond(), traffic.writeP99Micros()));
+        for (OperationStatus operation : cluster.operations()) {
             text.append('\n').append(OperationText.formatSummary(operation));
         }
         return text.toString();
@@ -95,21 +97,20 @@ public final class StatusCommand implements Callable<Integer> {
         text.append("%-12s%s%n".formatted(label, value));
     }
 
-    private static String formatCounts(JsonNode countsByName) {
-        return countsByName
-                .propertyStream()
-                .filter(entry -> entry.getValue().asLong(0) > 0)
-                .map(entry -> entry.getValue().asLong() + " " + entry.getKey())
+    private static String formatCounts(Map<String, Integer> countsByName) {
+        return countsByName.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> entry.getValue() + " " + entry.getKey())
                 .reduce((left, right) -> left + ", " + right)
                 .orElse("none");
     }
 
-    private static String formatTraffic(JsonNode traffic, String kind) {
+    private static String formatTraffic(long requestsPerSecond, long bytesPerSecond, long p99Micros) {
         return String.format(
                 Locale.ROOT,
                 "%s/s, %s/s, p99 %.1f ms",
-                formatCount(traffic.path(kind + "s_per_second").asLong(0)),
-                formatBytes(traffic.path(kind + "_bytes_per_second").asLong(0)),
-                traffic.path(kind + "_p99_micros").asDouble(0) / 1000);
+                formatCount(requestsPerSecond),
+                formatBytes(bytesPerSecond),
+                p99Micros / 1000.0);
     }
 }

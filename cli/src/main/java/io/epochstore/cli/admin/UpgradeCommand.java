@@ -1,22 +1,37 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.CommittedVersion;
+import io.epochstore.admin.api.NodeList;
+import io.epochstore.admin.api.VersionRequest;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Table;
-import io.epochstore.common.Json;
-import java.util.Map;
+import io.epochstore.core.map.NodeState;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Shows the progress of a rolling upgrade, and ends it. */
 @Command(name = "upgrade", description = "Show the processes' releases, or commit a cluster version.")
 public final class UpgradeCommand {
+    /** The result of {@code upgrade status}, which combines three responses. */
+    private record UpgradeStatus(int clusterVersion, boolean stale, List<ProcessRelease> processes) {}
+
+    private record ProcessRelease(
+            String name,
+            @Nullable String version,
+            @Nullable Integer minVersion,
+            @Nullable Integer maxVersion) {}
+
     @Mixin
     final Connection connection = new Connection();
 
@@ -25,54 +40,47 @@ public final class UpgradeCommand {
 
     @Command(name = "status", description = "Show the committed version, and the release of each process.")
     void showStatus() {
-        JsonNode document = connection.callAdmin(UpgradeCommand::collectStatus);
-        output.printResult(document, () -> formatStatus(document));
+        UpgradeStatus status = connection.callAdmin(UpgradeCommand::collectStatus);
+        output.printResponse(
+                new AdminResponse<>(status, AdminJson.createDocument(status)), UpgradeCommand::formatStatus);
     }
 
     @Command(
             name = "commit",
             description = "Enable a version's commands, settings and formats. Older releases then cannot run.")
     void commitVersion(@Parameters(paramLabel = "VERSION") int version) {
-        JsonNode document = connection.callAdmin(client -> {
+        AdminResponse<CommittedVersion> response = connection.callAdmin(client -> {
             VersionCheck.checkClusterVersion(client);
-            return client.sendRequest("POST", "/v1/cluster/version", Map.of("version", version));
+            return client.sendRequest(AdminRoute.COMMIT_VERSION, new VersionRequest(version));
         });
-        output.printResult(document, () -> "committed version " + version);
+        output.printResponse(response, _ -> "committed version " + version);
     }
 
-    private static JsonNode collectStatus(AdminClient client) {
-        JsonNode cluster = client.getDocument("/v1/cluster");
-        JsonNode nodes = client.getDocument("/v1/nodes");
-        ObjectNode document = Json.MAPPER
-                .createObjectNode()
-                .put("cluster_version", VersionCheck.getClusterVersion(cluster))
-                .put(
-                        "stale",
-                        cluster.path("stale").asBoolean(false)
-                                || nodes.path("stale").asBoolean(false));
-        ArrayNode processes = document.putArray("processes");
-        Stream.of(client.getDocument("/v1/ledger/members").path("members"), nodes.path("nodes"))
-                .flatMap(JsonNode::valueStream)
-                .filter(process -> !process.path("state").asString("").equals("RETIRED"))
-                .map(process -> ((ObjectNode) process).retain("name", "version", "min_version", "max_version"))
-                .forEach(processes::add);
-        return document;
+    private static UpgradeStatus collectStatus(AdminClient client) {
+        ClusterStatus cluster = client.getStatus();
+        AdminResponse<NodeList> nodes = client.sendRequest(AdminRoute.NODES);
+        Stream<ProcessRelease> memberReleases = client.getLedgerStatus().members().stream()
+                .map(member ->
+                        new ProcessRelease(member.name(), member.version(), member.minVersion(), member.maxVersion()));
+        Stream<ProcessRelease> nodeReleases = nodes.value().nodes().stream()
+                .filter(node -> node.state() != NodeState.RETIRED)
+                .map(node -> new ProcessRelease(node.name(), node.version(), node.minVersion(), node.maxVersion()));
+        return new UpgradeStatus(
+                VersionCheck.getClusterVersion(cluster),
+                cluster.stale() || nodes.isStale(),
+                Stream.concat(memberReleases, nodeReleases).toList());
     }
 
-    private static String formatStatus(JsonNode document) {
+    private static String formatStatus(UpgradeStatus status) {
         Table table = new Table("NAME", "RELEASE", "MIN VERSION", "MAX VERSION");
         int commonVersion = Integer.MAX_VALUE;
-        for (JsonNode process : document.path("processes")) {
-            table.addRow(
-                    process.path("name"),
-                    process.path("version"),
-                    process.path("min_version"),
-                    process.path("max_version"));
-            commonVersion = Math.min(commonVersion, process.path("max_version").asInt(0));
+        for (ProcessRelease process : status.processes()) {
+            table.addRow(process.name(), process.version(), process.minVersion(), process.maxVersion());
+            commonVersion = Math.min(commonVersion, Objects.requireNonNullElse(process.maxVersion(), 0));
         }
-        int clusterVersion = document.path("cluster_version").asInt();
+        int clusterVersion = status.clusterVersion();
         String text = "%s\n\nCommitted version: %d".formatted(table.formatRows(), clusterVersion);
-        if (document.path("stale").asBoolean()) {
+        if (status.stale()) {
             return text + " (stale: the member cannot reach a majority of the ledger)";
         }
         return commonVersion > clusterVersion

@@ -1,6 +1,8 @@
 package io.epochstore.cli.common;
 
+import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.runtime.Endpoint;
@@ -15,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import tools.jackson.databind.JsonNode;
 
 /** Selects the cluster that a command talks to, and the credentials. A token is never an argument, which any user could read. */
 public final class Connection {
@@ -127,8 +128,8 @@ public final class Connection {
         }
     }
 
-    public JsonNode getDocument(String path) {
-        return callAdmin(client -> client.getDocument(path));
+    public <T extends Record> AdminResponse<T> sendRequest(AdminRoute<T> route) {
+        return callAdmin(client -> client.sendRequest(route));
     }
 
     private String readToken() {

@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 
 /** Quantities and foreign text as a terminal shows them. */
 public final class Formats {
@@ -43,20 +43,18 @@ public final class Formats {
                 : "%dh%02dm".formatted(seconds / 3600, seconds / 60 % 60);
     }
 
-    /** Joins the strings of a JSON array, and abbreviates a long one. */
-    public static String formatNames(JsonNode names) {
-        String listed = names.valueStream()
-                .limit(MAX_LISTED_NAMES)
-                .map(Formats::formatText)
-                .collect(Collectors.joining(", "));
+    /** Joins the elements of a list, and abbreviates a long one. */
+    public static String formatNames(List<?> names) {
+        String listed =
+                names.stream().limit(MAX_LISTED_NAMES).map(Formats::formatText).collect(Collectors.joining(", "));
         return names.size() > MAX_LISTED_NAMES
                 ? "%s and %d more".formatted(listed, names.size() - MAX_LISTED_NAMES)
                 : listed;
     }
 
-    /** Returns a JSON scalar as one line, and {@code -} for a missing one. */
-    public static String formatText(JsonNode value) {
-        return value.isMissingNode() || value.isNull() ? "-" : escapeText(value.asString());
+    /** Returns {@code value} as one line, and {@code -} for null. */
+    public static String formatText(@Nullable Object value) {
+        return value == null ? "-" : escapeText(value.toString());
     }
 
     /** Escapes control characters, so that a name or reason cannot forge a line or drive the terminal. */

@@ -1,13 +1,19 @@
 package io.epochstore.cli.common;
 
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.common.Json;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import tools.jackson.databind.JsonNode;
 
 /** Prints a command's result on stdout, as text or JSON. Progress and warnings go to stderr. */
 public final class Output {
+    /** A command whose output options apply to subcommands in other packages. */
+    public interface Provider {
+        Output getOutput();
+    }
+
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print the result as JSON.")
     boolean isJson;
 
@@ -24,12 +30,18 @@ public final class Output {
 
     /** Prints {@code document}, which is anything that Jackson can write, or else its {@code text}. */
     public void printResult(Object document, Supplier<String> text) {
-        JsonNode tree = Json.MAPPER.valueToTree(document);
-        if (tree.path("stale").asBoolean(false)) {
+        System.out.println(
+                isJson
+                        ? Json.MAPPER.valueToTree(document).toPrettyString()
+                        : Formats.escapeLines(text.get().stripTrailing()));
+    }
+
+    /** Prints {@code response} as it was received, or else the text of its value. Warns if it is stale. */
+    public <T extends Record> void printResponse(AdminResponse<T> response, Function<T, String> formatter) {
+        if (response.isStale()) {
             printProgress("warning: the ledger has no quorum; this is one member's last known state");
         }
-        System.out.println(
-                isJson ? tree.toPrettyString() : Formats.escapeLines(text.get().stripTrailing()));
+        printResult(response.document(), () -> formatter.apply(response.value()));
     }
 
     public static void printProgress(String message) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 
 /** Rows of text in aligned columns. */
 public final class Table {
@@ -15,13 +15,9 @@ public final class Table {
         rows.add(List.of(headings));
     }
 
-    /** Adds a row with one cell for each heading. A JSON scalar is shown as its text. */
-    public void addRow(Object... cells) {
-        rows.add(Arrays.stream(cells)
-                .map(cell -> cell instanceof JsonNode value
-                        ? Formats.formatText(value)
-                        : Formats.escapeText(cell.toString()))
-                .toList());
+    /** Adds a row with one cell for each heading. A null cell is shown as {@code -}. */
+    public void addRow(@Nullable Object... cells) {
+        rows.add(Arrays.stream(cells).map(Formats::formatText).toList());
     }
 
     public String formatRows() {

@@ -2,6 +2,7 @@ package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Output;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
@@ -25,18 +26,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 
-/** Runs a ledger member in the foreground, and holds the commands that concern the ledger. */
+/** Runs a ledger member in the foreground, and holds the commands that write its directory. */
 @Command(
         name = "ledger",
         description = "Run a ledger member in the foreground, or manage the ledger.",
         sortOptions = false,
-        subcommands = {
-            LedgerCommand.InitCommand.class,
-            MembersCommand.class,
-            BackupCommand.class,
-            LedgerCommand.RecoverCommand.class
-        })
-public final class LedgerCommand extends ProcessCommand {
+        subcommands = {LedgerCommand.InitCommand.class, LedgerCommand.RecoverCommand.class})
+public final class LedgerCommand extends ProcessCommand implements Output.Provider {
     @Mixin
     final LedgerSettings declaredSettings = new LedgerSettings();
 
@@ -47,6 +43,11 @@ public final class LedgerCommand extends ProcessCommand {
         LedgerConfig member = settings.toConfig();
         return runServers(
                 List.of(settings), new Supervisor(Map.of(settings.getName(), () -> startMember(member)), null));
+    }
+
+    @Override
+    public Output getOutput() {
+        return output;
     }
 
     private static Server startMember(LedgerConfig member) throws IOException {

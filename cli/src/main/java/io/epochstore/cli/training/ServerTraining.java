@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The training run of the servers' ahead-of-time cache. It takes a cluster under load through failures and operations. A
@@ -56,8 +57,7 @@ public final class ServerTraining {
     private static void runEvents(TrainingCluster cluster, AdminClient admin) throws IOException {
         runOperation(admin, OperationType.MAINTENANCE, "node-2");
         cluster.stopNode("node-2");
-        cluster.restartMember(
-                admin.getDocument("/v1/ledger/members").path("leader").asString());
+        cluster.restartMember(Objects.requireNonNull(admin.getLedgerStatus().leader(), "the ledger has no leader"));
         cluster.startNode("node-2");
         runOperation(admin, OperationType.RESUME, "node-2");
         runOperation(admin, OperationType.ADD, "node-5");

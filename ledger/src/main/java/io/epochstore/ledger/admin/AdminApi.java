@@ -1,5 +1,8 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.Freshness;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
@@ -21,7 +24,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The routes of the admin API. docs/admin-api.md and the resource openapi.json describe them. */
 public final class AdminApi implements AutoCloseable {
@@ -29,8 +31,8 @@ public final class AdminApi implements AutoCloseable {
         void handleExchange(HttpExchange exchange) throws IOException, InterruptedException;
     }
 
-    private interface Query {
-        ObjectNode createDocument(HttpExchange exchange) throws IOException;
+    private interface Query<T> {
+        T createResponse(HttpExchange exchange) throws IOException;
     }
 
     private static final int MAX_REQUEST_COUNT = 256;
@@ -53,29 +55,29 @@ public final class AdminApi implements AutoCloseable {
         changePolicy = AccessPolicy.requireRole(authorizer, Role.ADMIN);
 
         Queries queries = new Queries(context);
-        addQuery("/v1/cluster", queries::describeCluster);
-        addQuery("/v1/nodes", queries::listNodes);
-        addQuery("/v1/history", queries::listHistory);
-        addQuery("/v1/operations", queries::listOperations);
-        addQuery("/v1/operations/{id}", queries::describeOperation);
-        addQuery("/v1/maintenance-batch", queries::selectMaintenanceBatch);
-        addQuery("/v1/blobs/{digest}", queries::locateBlob);
-        addQuery("/v1/settings", queries::describeSettings);
-        addQuery("/v1/ledger/members", queries::describeLedger);
+        addQuery(AdminRoute.CLUSTER, queries::describeCluster);
+        addQuery(AdminRoute.NODES, queries::listNodes);
+        addQuery(AdminRoute.HISTORY, queries::listHistory);
+        addQuery(AdminRoute.OPERATIONS, queries::listOperations);
+        addQuery(AdminRoute.OPERATION, queries::describeOperation);
+        addQuery(AdminRoute.MAINTENANCE_BATCH, queries::selectMaintenanceBatch);
+        addQuery(AdminRoute.BLOB, queries::locateBlob);
+        addQuery(AdminRoute.SETTINGS, queries::describeSettings);
+        addQuery(AdminRoute.MEMBERS, queries::describeLedger);
 
-        addChange(HttpMethod.POST, "/v1/operations", ChangeParser::parseOperation);
-        addChange(HttpMethod.POST, "/v1/operations/{id}/cancel", ChangeParser::parseCancellation);
-        addChange(HttpMethod.PATCH, "/v1/settings", ChangeParser::parseSettings);
-        addChange(HttpMethod.POST, "/v1/cluster/version", ChangeParser::parseVersion);
-        addChange(HttpMethod.POST, "/v1/ledger/members", ChangeParser::parseMembers);
-        addChange(HttpMethod.DELETE, "/v1/ledger/members/{name}", ChangeParser::parseMemberRemoval);
+        addChange(AdminRoute.SUBMIT_OPERATION, ChangeParser::parseOperation);
+        addChange(AdminRoute.CANCEL_OPERATION, ChangeParser::parseCancellation);
+        addChange(AdminRoute.CHANGE_SETTINGS, ChangeParser::parseSettings);
+        addChange(AdminRoute.COMMIT_VERSION, ChangeParser::parseVersion);
+        addChange(AdminRoute.CHANGE_MEMBERS, ChangeParser::parseMembers);
+        addChange(AdminRoute.REMOVE_MEMBER, ChangeParser::parseMemberRemoval);
 
         addBlockingRoute(HttpMethod.GET, "/v1/ledger/backup", readPolicy, this::sendBackup);
         addBlockingRoute(
                 HttpMethod.GET,
-                "/v1/seeds",
+                AdminRoute.SEEDS.path(),
                 readPolicy,
-                exchange -> exchange.sendJson(HttpResponseStatus.OK, queries.listSeeds()));
+                exchange -> exchange.sendJson(HttpResponseStatus.OK, AdminJson.createDocument(queries.listSeeds())));
         addBlockingRoute(HttpMethod.GET, "/metrics", readPolicy, new LedgerMetrics(context)::sendMetrics);
         router.addRoute(HttpMethod.GET, "/healthz", AccessPolicy.PUBLIC, AdminApi::sendOk);
         router.addRoute(HttpMethod.GET, "/readyz", AccessPolicy.PUBLIC, this::sendReadiness);
@@ -101,14 +103,15 @@ public final class AdminApi implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private void addQuery(String pattern, Query query) {
-        addBlockingRoute(HttpMethod.GET, pattern, readPolicy, exchange -> {
+    private <T extends Record> void addQuery(AdminRoute<T> route, Query<T> query) {
+        addBlockingRoute(HttpMethod.GET, route.path(), readPolicy, exchange -> {
             RaftMember member = context.member();
             boolean isFresh =
                     member.hasSeenLeaderWithin(FRESHNESS_TIMEOUT) && member.awaitFreshState(FRESHNESS_TIMEOUT);
             try {
                 exchange.sendJson(
-                        HttpResponseStatus.OK, query.createDocument(exchange).put("stale", !isFresh));
+                        HttpResponseStatus.OK,
+                        AdminJson.createDocument(query.createResponse(exchange), new Freshness(!isFresh)));
             } catch (HttpException e) {
                 // Stale state cannot show that something does not exist.
                 throw isFresh || e.getCode().equals(RejectionCode.INVALID_REQUEST.name())
@@ -118,8 +121,8 @@ public final class AdminApi implements AutoCloseable {
         });
     }
 
-    private void addChange(HttpMethod method, String pattern, Function<HttpExchange, Change> parser) {
-        addBlockingRoute(method, pattern, changePolicy, exchange -> {
+    private void addChange(AdminRoute<?> route, Function<HttpExchange, Change> parser) {
+        addBlockingRoute(HttpMethod.valueOf(route.method()), route.path(), changePolicy, exchange -> {
             Change.Reply reply = changes.submitChange(parser.apply(exchange));
             exchange.sendBytes(
                     HttpResponseStatus.valueOf(reply.statusCode()), HttpHeaderValues.APPLICATION_JSON, reply.json());

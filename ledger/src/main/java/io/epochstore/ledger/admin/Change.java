@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 sealed interface Change {
     VersionedCodec<Change> CODEC = new VersionedCodec<>("forwarded request", Change.class);
 
-    /** Answered by an {@link OperationView}. */
+    /** Answered by an {@code OperationStatus}. */
     @Tag(1)
     record SubmitOperation(OperationRequest request, boolean isDryRun) implements Change {}
 

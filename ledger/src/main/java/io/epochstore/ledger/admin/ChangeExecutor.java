@@ -1,6 +1,12 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.ErrorResponse;
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.SettingList;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.Json;
@@ -8,13 +14,10 @@ import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.RaftMember;
 import io.epochstore.ledger.raft.rpc.MembershipException;
-import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.state.VersionGate;
-import io.epochstore.ledger.view.OperationView;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +25,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Takes a change to the leader, and serves it there.
@@ -96,20 +98,20 @@ final class ChangeExecutor {
                 createOperationReply(
                         awaitValue((admin, callback) -> admin.submitOperation(request, isDryRun, callback)), isDryRun);
             case Change.CancelOperation(long operationId, String operator) -> {
-                OperationView operation =
+                OperationStatus operation =
                         awaitValue((admin, callback) -> admin.cancelOperation(operationId, operator, callback));
-                yield createReply(HttpResponseStatus.OK, AdminJson.toDocument(operation));
+                yield createReply(HttpResponseStatus.OK, operation);
             }
             case Change.ChangeSettings(var values, String operator, String reason) -> {
                 Settings settings =
                         awaitValue((admin, callback) -> admin.changeSettings(values, operator, reason, callback));
-                yield createReply(HttpResponseStatus.OK, AdminJson.describeSettings(settings));
+                yield createReply(HttpResponseStatus.OK, SettingList.of(settings));
             }
             case Change.CommitVersion commit ->
                 createReply(HttpResponseStatus.OK, VersionChange.commitVersion(context, commit));
             case Change.ChangeMembers(var additions, var removedNames) -> {
                 context.member().changeMembers(additions, removedNames);
-                yield createReply(HttpResponseStatus.OK, AdminJson.toDocument(LedgerView.collectView(context)));
+                yield createReply(HttpResponseStatus.OK, LedgerReport.collectStatus(context));
             }
         };
     }
@@ -118,17 +120,13 @@ final class ChangeExecutor {
         return AdminErrors.unwrapResult(context.askCoordinator(call));
     }
 
-    private static Change.Reply createOperationReply(OperationView operation, boolean isDryRun) {
-        ObjectNode document = AdminJson.toDocument(operation);
-        if (isDryRun) {
-            document.putNull("id");
-        }
+    private static Change.Reply createOperationReply(OperationStatus operation, boolean isDryRun) {
         if (operation.state() != OperationState.REFUSED) {
-            return createReply(isDryRun ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED, document);
+            return createReply(isDryRun ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED, operation);
         }
-        String message = operation.blockers().stream().map(Blocker::message).collect(Collectors.joining("; "));
-        return createReply(
-                HttpResponseStatus.CONFLICT, document.put("code", "UNSAFE").put("message", message));
+        String message =
+                operation.blockers().stream().map(OperationBlocker::message).collect(Collectors.joining("; "));
+        return createReply(HttpResponseStatus.CONFLICT, operation, new ErrorResponse("UNSAFE", message));
     }
 
     private static HttpException createUnknownOutcome(IOException cause) {
@@ -138,12 +136,10 @@ final class ChangeExecutor {
     }
 
     private static Change.Reply createErrorReply(HttpException failure) {
-        ObjectNode document =
-                Json.MAPPER.createObjectNode().put("code", failure.getCode()).put("message", failure.getMessage());
-        return createReply(failure.getStatus(), document);
+        return createReply(failure.getStatus(), new ErrorResponse(failure.getCode(), failure.getMessage()));
     }
 
-    private static Change.Reply createReply(HttpResponseStatus status, ObjectNode document) {
-        return new Change.Reply(status.code(), Json.MAPPER.writeValueAsBytes(document));
+    private static Change.Reply createReply(HttpResponseStatus status, Record... records) {
+        return new Change.Reply(status.code(), Json.MAPPER.writeValueAsBytes(AdminJson.createDocument(records)));
     }
 }

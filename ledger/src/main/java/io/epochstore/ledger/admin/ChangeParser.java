@@ -3,6 +3,8 @@ package io.epochstore.ledger.admin;
 import static io.epochstore.ledger.state.RequestValidation.MAX_NAME_LENGTH;
 import static io.epochstore.ledger.state.RequestValidation.MAX_REASON_LENGTH;
 
+import io.epochstore.admin.api.MembersRequest;
+import io.epochstore.admin.api.VersionRequest;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.http.HttpException;
@@ -29,27 +31,13 @@ import tools.jackson.databind.JsonNode;
  * a request is ignored, since a misplaced {@code dry_run} would otherwise let the change take effect.
  */
 final class ChangeParser {
-    private record OperationBody(
-            @Nullable String type,
-            @Nullable List<@Nullable String> nodes,
-            @Nullable List<@Nullable String> digests,
-            @Nullable String operator,
-            @Nullable String reason,
-            boolean dryRun,
-            @Nullable Long expectedEpoch) {}
-
-    private record MembersBody(
-            @Nullable List<@Nullable String> add, @Nullable List<@Nullable String> remove) {}
-
-    private record VersionBody(@Nullable Integer version) {}
-
     private static final int MAX_LIST_SIZE = 4096;
 
     private ChangeParser() {}
 
     static Change parseOperation(HttpExchange exchange) {
         exchange.checkQueryParameters(List.of());
-        OperationBody body = exchange.parseJsonBody(OperationBody.class);
+        var body = exchange.parseJsonBody(io.epochstore.admin.api.OperationRequest.class);
         String idempotencyKey = exchange.findHeader("Idempotency-Key");
         OperationRequest request = new OperationRequest(
                 parseType(body.type()),
@@ -92,7 +80,7 @@ final class ChangeParser {
 
     static Change parseVersion(HttpExchange exchange) {
         exchange.checkQueryParameters(List.of());
-        Integer version = exchange.parseJsonBody(VersionBody.class).version();
+        Integer version = exchange.parseJsonBody(VersionRequest.class).version();
         if (version == null || version < 1) {
             throw HttpException.createInvalidRequest("'version' is %s, expected a positive integer".formatted(version));
         }
@@ -101,7 +89,7 @@ final class ChangeParser {
 
     static Change parseMembers(HttpExchange exchange) {
         exchange.checkQueryParameters(List.of());
-        MembersBody body = exchange.parseJsonBody(MembersBody.class);
+        MembersRequest body = exchange.parseJsonBody(MembersRequest.class);
         List<MemberAddress> additions = parseList("add", body.add(), MemberAddress::parse);
         List<String> removedNames = parseList("remove", body.remove(), name -> name);
         if (additions.isEmpty() && removedNames.isEmpty()) {
@@ -158,7 +146,7 @@ final class ChangeParser {
     }
 
     private static <T> List<T> parseList(
-            String field, @Nullable List<@Nullable String> elements, Function<String, T> parser) {
+            String field, @Nullable List<? extends @Nullable String> elements, Function<String, T> parser) {
         if (elements == null) {
             return List.of();
         }

@@ -1,9 +1,9 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.HealthCheck.Severity;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.HealthCheck.Severity;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

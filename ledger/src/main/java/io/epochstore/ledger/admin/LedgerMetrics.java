@@ -1,14 +1,14 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.MetricsHandler;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.NodeView;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /** The Prometheus metrics of one member. A scrape reads local state only, so it also works without a majority. */
 final class LedgerMetrics {
     private record Sample(
-            ClusterView cluster, List<NodeView> nodes, MemberStatus member, CredentialReport credentials) {}
+            ClusterStatus cluster, List<NodeStatus> nodes, MemberStatus member, CredentialReport credentials) {}
 
     private record Series(MultiGauge gauge, Function<Sample, Stream<MultiGauge.Row<?>>> rows) {}
 
@@ -50,7 +50,7 @@ final class LedgerMetrics {
 
     synchronized void sendMetrics(HttpExchange exchange) throws IOException {
         CredentialReport credentials = CredentialReport.collectReport(context, List.of());
-        ClusterView cluster = context.askCoordinator(LedgerAdmin::describeCluster);
+        ClusterStatus cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         Sample sample = new Sample(
                 cluster.withAddedChecks(credentials.listHealthChecks()),
                 context.askCoordinator(LedgerAdmin::listNodes),
@@ -117,9 +117,11 @@ final class LedgerMetrics {
         addRedundancyGauge(
                 "cluster.partitions",
                 "Partitions by their number of live copies.",
-                ClusterView.Redundancy::partitionCount);
+                ClusterStatus.Redundancy::partitionCount);
         addRedundancyGauge(
-                "cluster.blobs.by.copies", "Blobs by their number of live copies.", ClusterView.Redundancy::blobCount);
+                "cluster.blobs.by.copies",
+                "Blobs by their number of live copies.",
+                ClusterStatus.Redundancy::blobCount);
         addSeries(
                 "cluster.certificate.remaining.seconds",
                 "The time until the first certificate or CA of this member or a storage node expires.",
@@ -129,13 +131,8 @@ final class LedgerMetrics {
                 "cluster.check",
                 "1 for each failing health check.",
                 sample -> sample.cluster().checks().stream()
-                        .map(check -> MultiGauge.Row.of(
-                                Tags.of(
-                                        "code",
-                                        check.code(),
-                                        "severity",
-                                        check.severity().name()),
-                                1)));
+                        .map(check ->
+                                MultiGauge.Row.of(Tags.of("code", check.code(), "severity", check.severityName()), 1)));
         addSeries(
                 "cluster.nodes.by.state",
                 "Nodes by operator state.",
@@ -158,15 +155,15 @@ final class LedgerMetrics {
     private void addNodeSeries() {
         addNodeGauge("up", "1 if the node's health is UP.", node -> toNumber(node.health() == NodeHealth.UP));
         addNodeGauge("suspected", "1 if gossip suspects the node.", node -> toNumber(node.suspected()));
-        addNodeGauge("used.bytes", "The content that the node stores.", NodeView::usedBytes);
-        addNodeGauge("free.bytes", "The content that the node can still accept.", NodeView::freeBytes);
+        addNodeGauge("used.bytes", "The content that the node stores.", NodeStatus::usedBytes);
+        addNodeGauge("free.bytes", "The content that the node can still accept.", NodeStatus::freeBytes);
     }
 
     private void addGauge(String name, String description, ToLongFunction<Sample> getter) {
         addSeries(name, description, sample -> Stream.of(MultiGauge.Row.of(Tags.empty(), getter.applyAsLong(sample))));
     }
 
-    private void addRedundancyGauge(String name, String description, ToLongFunction<ClusterView.Redundancy> getter) {
+    private void addRedundancyGauge(String name, String description, ToLongFunction<ClusterStatus.Redundancy> getter) {
         addSeries(
                 name,
                 description,
@@ -176,7 +173,7 @@ final class LedgerMetrics {
                                 getter.applyAsLong(level))));
     }
 
-    private void addNodeGauge(String name, String description, ToLongFunction<NodeView> getter) {
+    private void addNodeGauge(String name, String description, ToLongFunction<NodeStatus> getter) {
         addSeries(
                 "cluster.node." + name,
                 description,
@@ -191,9 +188,9 @@ final class LedgerMetrics {
                 MultiGauge.builder(PREFIX + name).description(description).register(registry), rows));
     }
 
-    private static Stream<MultiGauge.Row<?>> countBy(String label, Map<? extends Enum<?>, Integer> counts) {
+    private static Stream<MultiGauge.Row<?>> countBy(String label, Map<String, Integer> counts) {
         return counts.entrySet().stream()
-                .map(entry -> MultiGauge.Row.of(Tags.of(label, entry.getKey().name()), entry.getValue()));
+                .map(entry -> MultiGauge.Row.of(Tags.of(label, entry.getKey()), entry.getValue()));
     }
 
     private static long toNumber(boolean value) {

@@ -1,5 +1,17 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.BlobLocation;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.History;
+import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.admin.api.LedgerStatus;
+import io.epochstore.admin.api.NodeList;
+import io.epochstore.admin.api.NodeNames;
+import io.epochstore.admin.api.OperationList;
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.SeedList;
+import io.epochstore.admin.api.SettingList;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
@@ -12,50 +24,17 @@ import io.epochstore.http.HttpExchange;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
-import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.RejectionCode;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.OperationView;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import tools.jackson.databind.node.ObjectNode;
 
-/** The JSON documents of the GET routes, from the state that this member has applied. */
+/** The responses of the GET routes, from the state that this member has applied. */
 final class Queries {
-    private record HistoryItem(
-            long epoch, String time, String type, List<String> nodes, String operator, String reason) {
-        HistoryItem(HistoryEntry entry) {
-            this(
-                    entry.epoch(),
-                    Instant.ofEpochMilli(entry.timeMillis()).toString(),
-                    entry.type(),
-                    entry.nodes(),
-                    entry.operator(),
-                    entry.reason());
-        }
-    }
-
-    /**
-     * Where a blob belongs, and where it is.
-     *
-     * @param previous the other nodes of the sets that are not settled
-     * @param unknown the nodes that did not answer, or cannot tell
-     */
-    private record BlobLocation(
-            Digest digest,
-            int partition,
-            List<String> current,
-            List<String> previous,
-            List<String> holders,
-            List<String> unknown) {}
-
     private static final int DEFAULT_HISTORY_LIMIT = 1000;
     private static final int MAX_HISTORY_LIMIT = 100_000;
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
@@ -66,10 +45,10 @@ final class Queries {
         this.context = context;
     }
 
-    ObjectNode describeCluster(HttpExchange exchange) throws IOException {
+    ClusterStatus describeCluster(HttpExchange exchange) throws IOException {
         List<MemberStatus> members = context.member().collectStatuses();
-        LedgerView ledger = LedgerView.createView(context, members);
-        List<HealthCheck> memberChecks = new ArrayList<>(ledger.listHealthChecks());
+        LedgerStatus ledger = LedgerReport.createStatus(context, members);
+        List<HealthCheck> memberChecks = new ArrayList<>(LedgerReport.listHealthChecks(ledger.members()));
         memberChecks.addAll(CredentialReport.collectReport(context, members).listHealthChecks());
         String obstacle = context.member().findObstacle();
         if (obstacle != null) {
@@ -77,22 +56,16 @@ final class Queries {
             memberChecks.add(
                     new HealthCheck("LEDGER_NOT_READY", HealthCheck.Severity.CRITICAL, obstacle, advice, List.of()));
         }
-        ClusterView cluster = context.askCoordinator(LedgerAdmin::describeCluster);
-        ObjectNode document = AdminJson.toDocument(cluster.withAddedChecks(memberChecks));
-        MemberStatus status = context.member().getStatus();
-        document.putObject("ledger")
-                .put("leader", status.leaderName())
-                .put("member", status.voter().name())
-                .put("member_count", status.voterSet().voters().size());
-        return document;
+        ClusterStatus cluster = context.askCoordinator(LedgerAdmin::describeCluster);
+        return cluster.withAddedChecks(memberChecks);
     }
 
-    ObjectNode listNodes(HttpExchange exchange) throws IOException {
-        return AdminJson.toDocument(Map.of("nodes", context.askCoordinator(LedgerAdmin::listNodes)));
+    NodeList listNodes(HttpExchange exchange) throws IOException {
+        return new NodeList(context.askCoordinator(LedgerAdmin::listNodes));
     }
 
     /** Needs no fresh state, since a client takes the map from the nodes themselves. */
-    ObjectNode listSeeds() throws IOException {
+    SeedList listSeeds() throws IOException {
         boolean isCaughtUp = context.member().getStatus().isCaughtUp();
         List<String> seeds = context.member().listStorageNodes().stream()
                 .map(endpoint -> endpoint.host() + ":" + endpoint.port())
@@ -100,37 +73,44 @@ final class Queries {
         if (seeds.isEmpty() && !isCaughtUp) {
             throw AdminErrors.createUnavailable("this member has not caught up, and its log names no storage node");
         }
-        return AdminJson.toDocument(Map.of("seeds", seeds));
+        return new SeedList(seeds);
     }
 
-    ObjectNode listOperations(HttpExchange exchange) throws IOException {
-        return AdminJson.toDocument(Map.of("operations", context.askCoordinator(LedgerAdmin::listOperations)));
+    OperationList listOperations(HttpExchange exchange) throws IOException {
+        return new OperationList(context.askCoordinator(LedgerAdmin::listOperations));
     }
 
-    ObjectNode describeOperation(HttpExchange exchange) throws IOException {
+    OperationStatus describeOperation(HttpExchange exchange) throws IOException {
         long operationId = ChangeParser.parseOperationId(exchange);
-        AdminResult<OperationView> result =
+        AdminResult<OperationStatus> result =
                 context.askCoordinator((admin, callback) -> admin.describeOperation(operationId, callback));
-        return AdminJson.toDocument(AdminErrors.unwrapResult(result));
+        return AdminErrors.unwrapResult(result);
     }
 
-    ObjectNode listHistory(HttpExchange exchange) throws IOException {
+    History listHistory(HttpExchange exchange) throws IOException {
         long afterEpoch = parseBoundedParameter(exchange, "after_epoch", 0, 0, Long.MAX_VALUE - 1);
         int limit = (int) parseBoundedParameter(exchange, "limit", DEFAULT_HISTORY_LIMIT, 1, MAX_HISTORY_LIMIT);
-        List<HistoryEntry> entries = context.member().listHistory(context.readState(), afterEpoch, limit);
-        return AdminJson.toDocument(
-                Map.of("entries", entries.stream().map(HistoryItem::new).toList()));
+        List<HistoryEntry> entries = context.member().listHistory(context.readState(), afterEpoch, limit).stream()
+                .map(entry -> new HistoryEntry(
+                        entry.epoch(),
+                        Instant.ofEpochMilli(entry.timeMillis()).toString(),
+                        entry.type(),
+                        entry.nodes(),
+                        entry.operator(),
+                        entry.reason()))
+                .toList();
+        return new History(entries);
     }
 
-    ObjectNode describeSettings(HttpExchange exchange) throws IOException {
-        return AdminJson.describeSettings(context.readState().map().settings());
+    SettingList describeSettings(HttpExchange exchange) throws IOException {
+        return SettingList.of(context.readState().map().settings());
     }
 
-    ObjectNode describeLedger(HttpExchange exchange) {
-        return AdminJson.toDocument(LedgerView.collectView(context));
+    LedgerStatus describeLedger(HttpExchange exchange) {
+        return LedgerReport.collectStatus(context);
     }
 
-    ObjectNode selectMaintenanceBatch(HttpExchange exchange) throws IOException {
+    NodeNames selectMaintenanceBatch(HttpExchange exchange) throws IOException {
         int maxCount = (int) parseBoundedParameter(exchange, "max_count", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
         List<String> candidateNames = Arrays.stream(Objects.requireNonNullElse(exchange.findQueryParameter("nodes"), "")
                         .split(",", -1))
@@ -145,11 +125,11 @@ final class Queries {
         }
         List<String> batch = context.askCoordinator(
                 (admin, callback) -> admin.selectMaintenanceBatch(candidateNames, maxCount, callback));
-        return AdminJson.toDocument(Map.of("nodes", batch));
+        return new NodeNames(batch);
     }
 
     /** Asks every node, not only the assigned ones, since a former holder may not have released its copy. */
-    ObjectNode locateBlob(HttpExchange exchange) throws IOException {
+    BlobLocation locateBlob(HttpExchange exchange) throws IOException {
         Digest digest = parseDigest(exchange.getPathParameter("digest"));
         ClusterMap map = context.readState().map();
         if (!map.hasPlacement()) {
@@ -171,13 +151,13 @@ final class Queries {
         }
         int partition = map.getPartition(digest);
         List<String> assignedNames = map.listNames(map.getAssignment(partition).listAssignedNodeIds());
-        return AdminJson.toDocument(new BlobLocation(
+        return new BlobLocation(
                 digest,
                 partition,
                 assignedNames.subList(0, ReplicaSet.SIZE),
                 assignedNames.subList(ReplicaSet.SIZE, assignedNames.size()),
                 holders,
-                unknown));
+                unknown);
     }
 
     private static Digest parseDigest(String text) {

@@ -1,8 +1,8 @@
 package io.epochstore.ledger.admin;
 
+import io.epochstore.admin.api.CommittedVersion;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.http.Json;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Serves {@link Change.CommitVersion} on the leader. */
 final class VersionChange {
@@ -22,15 +21,12 @@ final class VersionChange {
 
     private VersionChange() {}
 
-    static ObjectNode commitVersion(AdminContext context, Change.CommitVersion change) throws IOException {
+    static CommittedVersion commitVersion(AdminContext context, Change.CommitVersion change) throws IOException {
         Map<String, ProcessVersion> memberVersions = collectMemberVersions(context);
         AdminResult<ClusterMap> result = context.askCoordinator((admin, callback) ->
                 admin.commitVersion(change.version(), memberVersions, change.operator(), callback));
         ClusterMap map = AdminErrors.unwrapResult(result);
-        return Json.MAPPER
-                .createObjectNode()
-                .put("cluster_version", map.clusterVersion())
-                .put("epoch", map.epoch());
+        return new CommittedVersion(map.clusterVersion(), map.epoch());
     }
 
     /** A silent member may run an older release, and would stop as soon as it applied the commit. */

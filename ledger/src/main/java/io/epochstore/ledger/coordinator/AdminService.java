@@ -1,5 +1,8 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
@@ -25,9 +28,6 @@ import io.epochstore.ledger.state.Transition;
 import io.epochstore.ledger.state.VersionCommit;
 import io.epochstore.ledger.status.MemberFacts;
 import io.epochstore.ledger.status.StatusReport;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.NodeView;
-import io.epochstore.ledger.view.OperationView;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,7 +64,7 @@ final class AdminService implements LedgerAdmin {
 
     @Override
     public void submitOperation(
-            OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationView>> callback) {
+            OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationStatus>> callback) {
         String error = RequestValidation.findError(request);
         Consumer<Command> decide = isDryRun
                 ? command -> previewOperation(command, callback)
@@ -75,13 +75,13 @@ final class AdminService implements LedgerAdmin {
                 () -> new AdmissionProbe(loop, ledger, heartbeats, request, decide).probeNodes(transport));
     }
 
-    private void previewOperation(Command command, Consumer<AdminResult<OperationView>> callback) {
+    private void previewOperation(Command command, Consumer<AdminResult<OperationStatus>> callback) {
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
         loop.offload(() -> describePreview(StateMachine.applyCommand(state, command), observation), callback);
     }
 
-    private static AdminResult<OperationView> describePreview(Transition transition, ClusterObservation observation) {
+    private static AdminResult<OperationStatus> describePreview(Transition transition, ClusterObservation observation) {
         if (transition.outcome() instanceof Outcome.Rejected(RejectionCode code, String message)) {
             return new AdminResult.Failure<>(code, message);
         }
@@ -91,7 +91,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationView>> callback) {
+    public void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationStatus>> callback) {
         Command command = new Command.CancelOperation(loop.readWallClockMillis(), operationId, operator);
         confirmQuorum(
                 RequestValidation.findTextError(List.of(), operator, ""),
@@ -179,7 +179,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void describeCluster(Consumer<ClusterView> callback) {
+    public void describeCluster(Consumer<ClusterStatus> callback) {
         MemberFacts facts = memberFacts.get();
         buildView(report -> report.describeCluster(facts), view -> {
             recordTotalBytes(view.operations());
@@ -188,7 +188,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void listNodes(Consumer<List<NodeView>> callback) {
+    public void listNodes(Consumer<List<NodeStatus>> callback) {
         buildView(StatusReport::listNodes, callback);
     }
 
@@ -213,7 +213,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void listOperations(Consumer<List<OperationView>> callback) {
+    public void listOperations(Consumer<List<OperationStatus>> callback) {
         buildView(StatusReport::listOperations, views -> {
             recordTotalBytes(views);
             callback.accept(views);
@@ -221,7 +221,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void describeOperation(long operationId, Consumer<AdminResult<OperationView>> callback) {
+    public void describeOperation(long operationId, Consumer<AdminResult<OperationStatus>> callback) {
         Operation operation = ledger.getState().operations().get(operationId);
         if (operation == null) {
             callback.accept(
@@ -231,12 +231,12 @@ final class AdminService implements LedgerAdmin {
         }
     }
 
-    private void describeOutcome(Outcome outcome, Consumer<AdminResult<OperationView>> callback) {
+    private void describeOutcome(Outcome outcome, Consumer<AdminResult<OperationStatus>> callback) {
         Operation decided = ((Outcome.Decided) outcome).operation();
         describeOperation(ledger.getState().operations().getOrDefault(decided.id(), decided), callback);
     }
 
-    private void describeOperation(Operation operation, Consumer<AdminResult<OperationView>> callback) {
+    private void describeOperation(Operation operation, Consumer<AdminResult<OperationStatus>> callback) {
         buildView(report -> report.describeOperation(operation), view -> {
             recordTotalBytes(List.of(view));
             callback.accept(new AdminResult.Success<>(view));
@@ -244,7 +244,7 @@ final class AdminService implements LedgerAdmin {
     }
 
     /** Progress is relative to the most that any answer of this member has shown as left. */
-    private void recordTotalBytes(List<OperationView> views) {
+    private void recordTotalBytes(List<OperationStatus> views) {
         views.forEach(view -> totalBytesByOperationId.merge(view.id(), view.bytesTotal(), Math::max));
         totalBytesByOperationId
                 .keySet()

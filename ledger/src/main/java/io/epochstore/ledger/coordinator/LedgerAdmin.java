@@ -1,14 +1,14 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.NodeView;
-import io.epochstore.ledger.view.OperationView;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,9 +20,9 @@ import java.util.function.Consumer;
  */
 public interface LedgerAdmin {
     /** A request that is unsafe succeeds with a view whose state is {@code REFUSED}. A dry run's view has ID 0. */
-    void submitOperation(OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationView>> callback);
+    void submitOperation(OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationStatus>> callback);
 
-    void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationView>> callback);
+    void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationStatus>> callback);
 
     /** Changes all of {@code values} or none, and returns the resulting settings. */
     void changeSettings(
@@ -42,17 +42,17 @@ public interface LedgerAdmin {
     /** Returns the last applied state, for the settings, the recent history and the location of a blob. */
     LedgerState getState();
 
-    void describeCluster(Consumer<ClusterView> callback);
+    void describeCluster(Consumer<ClusterStatus> callback);
 
-    void listNodes(Consumer<List<NodeView>> callback);
+    void listNodes(Consumer<List<NodeStatus>> callback);
 
     /** Returns what the running nodes report about their credentials, by name. Empty without TLS. */
     Map<String, CredentialStatus> collectCredentialStatuses();
 
     /** Lists the active and the recent operations, newest first. */
-    void listOperations(Consumer<List<OperationView>> callback);
+    void listOperations(Consumer<List<OperationStatus>> callback);
 
-    void describeOperation(long operationId, Consumer<AdminResult<OperationView>> callback);
+    void describeOperation(long operationId, Consumer<AdminResult<OperationStatus>> callback);
 
     /**
      * Selects up to {@code maxCount} nodes that can enter maintenance together now.

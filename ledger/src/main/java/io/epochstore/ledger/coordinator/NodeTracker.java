@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.message.LedgerRequest;
@@ -7,7 +8,6 @@ import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
-import io.epochstore.ledger.view.Traffic;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -1,11 +1,11 @@
 package io.epochstore.ledger.planner;
 
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.view.Traffic;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.epochstore.ledger.planner;
 
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
-import io.epochstore.ledger.view.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

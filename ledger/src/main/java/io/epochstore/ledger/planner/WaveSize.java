@@ -1,8 +1,8 @@
 package io.epochstore.ledger.planner;
 
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
-import io.epochstore.ledger.view.Traffic;
 
 /**
  * How much a node is ordered to fetch at a time. A wave costs clients retries and cold caches in proportion to its size

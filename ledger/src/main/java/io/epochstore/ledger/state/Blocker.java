@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * One reason why an operation is refused or cannot progress.
+ * One reason why an operation is refused or cannot progress, in the form that the replicated state stores.
  *
  * @param nodes the names of the nodes that cause it
  * @param partitionCount how many partitions it concerns

@@ -8,6 +8,7 @@ import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.settings.Settings;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.codec.Since;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import java.util.List;
 

@@ -3,6 +3,7 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import java.util.HashMap;
 import java.util.List;

@@ -1,22 +1,23 @@
 package io.epochstore.ledger.status;
 
+import io.epochstore.admin.api.AdvisedRequest;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.StateMachine;
-import io.epochstore.ledger.view.AdvisedRequest;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,8 @@ final class Advisor {
 
     /** Returns the code with which the ledger would refuse the request, or null. */
     private @Nullable String findRefusal(AdvisedRequest advised) {
-        var request = new OperationRequest(advised.type(), advised.nodes(), advised.digests(), "", "", null, null);
+        var request = new OperationRequest(
+                Objects.requireNonNull(advised.type()), advised.nodes(), advised.digests(), "", "", null, null);
         NavigableMap<Integer, Long> responders = new TreeMap<>();
         state.map().nodes().stream()
                 .filter(node -> node.health() == NodeHealth.UP

@@ -1,11 +1,11 @@
 package io.epochstore.ledger.status;
 
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.HealthCheck.Severity;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.ledger.status.Advisor.Advice;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.HealthCheck.Severity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -47,7 +47,8 @@ final class CheckList {
         if (!nodeIds.isEmpty()) {
             Advice advice = advisor.apply(nodeIds);
             String message = "%d node(s) %s".formatted(nodeIds.size(), condition);
-            addCheck(new HealthCheck(code, severity, message, advice.text(), map.listNames(nodeIds), advice.request()));
+            addCheck(new HealthCheck(
+                    code, severity.name(), message, advice.text(), map.listNames(nodeIds), advice.request()));
         }
     }
 

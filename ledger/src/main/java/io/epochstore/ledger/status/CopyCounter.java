@@ -1,11 +1,11 @@
 package io.epochstore.ledger.status;
 
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.view.ClusterView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ final class CopyCounter {
     private CopyCounter() {}
 
     /** Returns one element for each number of live copies, from 0 to 3. */
-    static List<ClusterView.Redundancy> countRedundancy(LedgerState state, ClusterObservation observation) {
+    static List<ClusterStatus.Redundancy> countRedundancy(LedgerState state, ClusterObservation observation) {
         ClusterMap map = state.map();
         Map<Integer, ServingNode> servingNodes = collectServingNodes(map, observation);
         int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
@@ -47,8 +47,8 @@ final class CopyCounter {
             }
         }
         return IntStream.rangeClosed(0, ReplicaSet.SIZE)
-                .mapToObj(level ->
-                        new ClusterView.Redundancy(level, partitionCounts[level], blobCounts[level], byteCounts[level]))
+                .mapToObj(level -> new ClusterStatus.Redundancy(
+                        level, partitionCounts[level], blobCounts[level], byteCounts[level]))
                 .toList();
     }
 

@@ -1,17 +1,17 @@
 package io.epochstore.ledger.status;
 
-import static io.epochstore.ledger.view.HealthCheck.Severity.CRITICAL;
-import static io.epochstore.ledger.view.HealthCheck.Severity.WARNING;
+import static io.epochstore.admin.api.HealthCheck.Severity.CRITICAL;
+import static io.epochstore.admin.api.HealthCheck.Severity.WARNING;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.ledger.planner.ClusterObservation;
-import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.OperationView;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -35,16 +35,15 @@ final class HealthChecks {
 
     /** Returns the most severe first. */
     List<HealthCheck> listChecks(
-            MemberFacts member, List<ClusterView.Redundancy> redundancy, List<OperationView> operations) {
+            MemberFacts member, List<ClusterStatus.Redundancy> redundancy, List<OperationStatus> operations) {
         checkLedger(member);
         checkRedundancy(redundancy);
         checkAvailability();
         new NodeChecks(state, observation, checks).addChecks();
-        for (OperationView operation : operations) {
+        for (OperationStatus operation : operations) {
             if (operation.state() == OperationState.BLOCKED) {
-                Blocker blocker = operation.blockers().getFirst();
-                String message = "operation %d (%s) is blocked"
-                        .formatted(operation.id(), operation.type().getKey());
+                OperationBlocker blocker = operation.blockers().getFirst();
+                String message = "operation %d (%s) is blocked".formatted(operation.id(), operation.typeName());
                 checks.addCheck(
                         new HealthCheck("OPERATION_BLOCKED", WARNING, message, blocker.message(), blocker.nodes()));
             }
@@ -73,7 +72,7 @@ final class HealthChecks {
         }
     }
 
-    private void checkRedundancy(List<ClusterView.Redundancy> redundancy) {
+    private void checkRedundancy(List<ClusterStatus.Redundancy> redundancy) {
         int criticalCount =
                 redundancy.get(0).partitionCount() + redundancy.get(1).partitionCount();
         if (criticalCount > 0) {
@@ -109,7 +108,7 @@ final class HealthChecks {
             String message = digests.size() + " blobs have no reachable intact copy, such as " + digests.first();
             Advisor.Advice advice = advisor.adviseUnavailableBlobs(digests);
             checks.addCheck(new HealthCheck(
-                    "BLOBS_UNAVAILABLE", CRITICAL, message, advice.text(), List.of(), advice.request()));
+                    "BLOBS_UNAVAILABLE", CRITICAL.name(), message, advice.text(), List.of(), advice.request()));
         }
     }
 }

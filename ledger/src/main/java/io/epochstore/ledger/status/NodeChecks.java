@@ -1,7 +1,7 @@
 package io.epochstore.ledger.status;
 
-import static io.epochstore.ledger.view.HealthCheck.Severity.CRITICAL;
-import static io.epochstore.ledger.view.HealthCheck.Severity.WARNING;
+import static io.epochstore.admin.api.HealthCheck.Severity.CRITICAL;
+import static io.epochstore.admin.api.HealthCheck.Severity.WARNING;
 
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;

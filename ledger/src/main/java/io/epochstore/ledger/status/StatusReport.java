@@ -1,10 +1,16 @@
 package io.epochstore.ledger.status;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.version.ProcessVersion;
@@ -15,12 +21,7 @@ import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.SafetyCheck;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.NodeView;
-import io.epochstore.ledger.view.OperationView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,9 +48,9 @@ public final class StatusReport {
         this.totalBytesByOperationId = totalBytesByOperationId;
     }
 
-    public ClusterView describeCluster(MemberFacts member) {
-        List<ClusterView.Redundancy> redundancy = CopyCounter.countRedundancy(state, observation);
-        List<OperationView> operations = state.listActiveOperations().stream()
+    public ClusterStatus describeCluster(MemberFacts member) {
+        List<ClusterStatus.Redundancy> redundancy = CopyCounter.countRedundancy(state, observation);
+        List<OperationStatus> operations = state.listActiveOperations().stream()
                 .map(this::describeOperation)
                 .toList();
         List<HealthCheck> checks = new HealthChecks(state, observation).listChecks(member, redundancy, operations);
@@ -66,31 +67,46 @@ public final class StatusReport {
                 freeBytes += state.canBeHome(node) ? statistics.freeBytes() : 0;
             }
         }
-        return new ClusterView(
+        return new ClusterStatus(
                 map.clusterId(),
                 member.status().isCaughtUp() ? map.epoch() : null,
                 member.status().isCaughtUp() ? map.clusterVersion() : null,
-                checks.isEmpty() ? HealthCheck.Severity.OK : checks.getFirst().severity(),
+                checks.isEmpty()
+                        ? HealthCheck.Severity.OK.name()
+                        : checks.getFirst().severityName(),
                 checks,
                 map.getPartitionCount(),
                 (int) state.streamUnsettled().count(),
                 redundancy.stream()
                         .filter(level -> level.partitionCount() > 0)
-                        .mapToInt(ClusterView.Redundancy::liveCopies)
+                        .mapToInt(ClusterStatus.Redundancy::liveCopies)
                         .min()
                         .orElse(0),
                 redundancy,
-                nodesByState,
-                nodesByHealth,
-                redundancy.stream().mapToLong(ClusterView.Redundancy::blobCount).sum(),
+                convertKeysToNames(nodesByState),
+                convertKeysToNames(nodesByHealth),
+                redundancy.stream()
+                        .mapToLong(ClusterStatus.Redundancy::blobCount)
+                        .sum(),
                 usedBytes,
                 freeBytes,
                 member.movedBytes(),
                 observation.sumTraffic(),
-                operations);
+                operations,
+                new ClusterStatus.Ledger(
+                        member.status().leaderName(),
+                        member.status().memberName(),
+                        member.status().membership().voters().size()),
+                /* stale= */ true);
     }
 
-    public List<NodeView> listNodes() {
+    private static Map<String, Integer> convertKeysToNames(Map<? extends Enum<?>, Integer> counts) {
+        Map<String, Integer> countsByName = new LinkedHashMap<>();
+        counts.forEach((key, count) -> countsByName.put(key.name(), count));
+        return countsByName;
+    }
+
+    public List<NodeStatus> listNodes() {
         int[] memberCounts = state.partitionIndex().countMemberships(state.lastNodeId());
         Map<Integer, List<Integer>> accusers = NodeObservation.collectAccusers(observation.nodes());
         Set<Integer> safeIds = SafetyCheck.listSafeToStop(state, observation::isSoundHolder);
@@ -103,22 +119,23 @@ public final class StatusReport {
                 .toList();
     }
 
-    private NodeView describeNode(NodeInfo node, List<String> accuserNames, boolean isSafeToStop, int partitionCount) {
+    private NodeStatus describeNode(
+            NodeInfo node, List<String> accuserNames, boolean isSafeToStop, int partitionCount) {
         NodeObservation observed = observation.getNode(node.id());
         LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
         NodeStatistics statistics = observed.getStatistics();
         NodeProfile profile = node.profile();
         ProcessVersion version =
                 Objects.requireNonNullElse(state.getNodeRecord(node.id()).version(), ProcessVersion.FIRST);
-        return new NodeView(
+        return new NodeStatus(
                 node.id(),
                 node.name(),
                 profile.rack(),
                 profile.host(),
                 node.endpoint().host() + ":" + node.endpoint().port(),
                 profile.httpUrl(),
-                node.state(),
-                node.health(),
+                node.state().name(),
+                node.health().name(),
                 node.incarnation(),
                 version.release(),
                 version.minVersion(),
@@ -150,23 +167,26 @@ public final class StatusReport {
         return List.copyOf(nodesByName.values());
     }
 
-    public List<OperationView> listOperations() {
+    public List<OperationStatus> listOperations() {
         return state.operations().descendingMap().values().stream()
                 .map(this::describeOperation)
                 .toList();
     }
 
-    public OperationView describeOperation(Operation operation) {
+    public OperationStatus describeOperation(Operation operation) {
         OperationProgress progress =
                 operation.isActive() ? new OperationProgress(state, observation, layout, operation) : null;
         List<Blocker> blockers = progress == null ? operation.blockers() : progress.listBlockers();
         long bytesLeft = progress == null ? 0 : progress.getBytesLeft();
         long bytesPerSecond = bytesLeft == 0 ? 0 : observation.sumTraffic().movedBytesPerSecond();
         OperationRequest request = operation.request();
-        return new OperationView(
+        OperationState shownState =
+                progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state();
+        List<Blocker> shownBlockers = progress != null && blockers.isEmpty() ? progress.listWaits() : blockers;
+        return new OperationStatus(
                 operation.id(),
-                request.type(),
-                progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state(),
+                request.type().getKey(),
+                shownState.getKey(),
                 request.nodeNames(),
                 request.digests(),
                 request.operator(),
@@ -174,13 +194,23 @@ public final class StatusReport {
                 operation.epoch(),
                 operation.startTimeMillis(),
                 progress == null ? operation.endTimeMillis() : null,
-                progress != null && blockers.isEmpty() ? progress.listWaits() : blockers,
+                shownBlockers.stream().map(StatusReport::describeBlocker).toList(),
                 operation.affectedPartitionCount(),
                 progress == null ? 0 : progress.getPartitionsLeft(),
                 Math.max(bytesLeft, totalBytesByOperationId.getOrDefault(operation.id(), 0L)),
                 bytesLeft,
                 bytesPerSecond,
                 bytesPerSecond == 0 ? null : Math.ceilDiv(bytesLeft, bytesPerSecond));
+    }
+
+    private static OperationBlocker describeBlocker(Blocker blocker) {
+        return new OperationBlocker(
+                blocker.code().name(),
+                blocker.message(),
+                blocker.nodes(),
+                blocker.partitionCount(),
+                blocker.partitions(),
+                blocker.digests());
     }
 
     public List<String> selectMaintenanceBatch(List<String> candidateNames, int maxCount) {

@@ -3,7 +3,11 @@ package io.epochstore.ledger.coordinator;
 import static io.epochstore.ledger.coordinator.CoordinatorFixture.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.AdvisedRequest;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
@@ -12,10 +16,6 @@ import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.view.AdvisedRequest;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.OperationView;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -141,7 +141,7 @@ class AdviceTest {
         AdvisedRequest advised = check.request();
         var request = new OperationRequest(advised.type(), advised.nodes(), advised.digests(), "alice", "", null, null);
 
-        OperationView view = getValue(fixture.<AdminResult<OperationView>>awaitResult(
+        OperationStatus view = getValue(fixture.<AdminResult<OperationStatus>>awaitResult(
                 callback -> fixture.coordinator.getAdmin().submitOperation(request, false, callback)));
 
         assertThat(view.state()).isNotEqualTo(OperationState.REFUSED);

@@ -2,6 +2,10 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.NodeStatus;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.Assignment;
@@ -10,6 +14,7 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerMembership;
@@ -28,13 +33,8 @@ import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.NodeView;
-import io.epochstore.ledger.view.OperationView;
 import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import java.time.Duration;
@@ -347,14 +347,14 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         return result.get();
     }
 
-    AdminResult<OperationView> submitOperation(OperationType type, boolean isDryRun, String... names) {
+    AdminResult<OperationStatus> submitOperation(OperationType type, boolean isDryRun, String... names) {
         return awaitResult(callback ->
                 coordinator.getAdmin().submitOperation(LedgerFixture.createRequest(type, names), isDryRun, callback));
     }
 
     /** Checks that the operation is done within 3 s, which is the ledger's share of its duration. */
     void runOperation(OperationType type, String... names) {
-        OperationView view = getValue(submitOperation(type, false, names));
+        OperationStatus view = getValue(submitOperation(type, false, names));
         runUntil(() -> state.operations().get(view.id()).state() == OperationState.DONE, 3);
     }
 
@@ -363,7 +363,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 callback -> coordinator.getAdmin().changeSettings(Map.of(key, value), "alice", "", callback)));
     }
 
-    ClusterView describeCluster() {
+    ClusterStatus describeCluster() {
         return awaitResult(coordinator.getAdmin()::describeCluster);
     }
 
@@ -380,8 +380,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 .orElseThrow();
     }
 
-    NodeView describeNode(String name) {
-        return this.<List<NodeView>>awaitResult(coordinator.getAdmin()::listNodes).stream()
+    NodeStatus describeNode(String name) {
+        return this.<List<NodeStatus>>awaitResult(coordinator.getAdmin()::listNodes).stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
                 .orElseThrow();

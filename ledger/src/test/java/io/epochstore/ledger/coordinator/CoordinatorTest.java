@@ -3,9 +3,12 @@ package io.epochstore.ledger.coordinator;
 import static io.epochstore.ledger.coordinator.CoordinatorFixture.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeProfile;
-import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -15,11 +18,7 @@ import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.RejectionCode;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
-import io.epochstore.ledger.view.OperationView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +56,7 @@ class CoordinatorTest {
 
     @Test
     void raisesTheHealthToTheSeverityOfAnAddedCheck() {
-        ClusterView cluster = fixture.describeCluster();
+        ClusterStatus cluster = fixture.describeCluster();
         HealthCheck warning = new HealthCheck("LEDGER_MEMBER_DOWN", HealthCheck.Severity.WARNING, "", "", List.of());
 
         assertThat(cluster.withAddedChecks(List.of()).health()).isEqualTo(HealthCheck.Severity.OK);
@@ -78,10 +77,10 @@ class CoordinatorTest {
         fixture.runSeconds(1);
         fixture.runOperation(OperationType.RESUME, "node-4");
 
-        ClusterView cluster = fixture.describeCluster();
+        ClusterStatus cluster = fixture.describeCluster();
         assertThat(cluster.checks()).isEmpty();
         assertThat(cluster.unsettledPartitions()).isZero();
-        assertThat(cluster.nodesByState()).isEqualTo(Map.of(NodeState.ACTIVE, 12, NodeState.RETIRED, 3));
+        assertThat(cluster.nodesByState()).isEqualTo(Map.of("ACTIVE", 12, "RETIRED", 3));
         List<HistoryEntry> history = fixture.getState().recentHistory();
         assertThat(history).hasSize(cluster.epoch().intValue());
         List<Long> syncTimes = history.stream()
@@ -149,7 +148,7 @@ class CoordinatorTest {
     void admissionProbesNoticeAPeerThatHasJustDied() {
         fixture.nodes.get("node-2").setRunning(false);
 
-        OperationView view = getValue(fixture.submitOperation(OperationType.MAINTENANCE, false, "node-1"));
+        OperationStatus view = getValue(fixture.submitOperation(OperationType.MAINTENANCE, false, "node-1"));
 
         assertThat(view.state()).isEqualTo(OperationState.REFUSED);
         assertThat(view.blockers().getFirst().nodes()).containsExactly("node-1", "node-2");
@@ -160,7 +159,7 @@ class CoordinatorTest {
         fixture.nodes.get("node-5").setRunning(false);
         long startNanos = fixture.scheduler.readNanos();
 
-        OperationView view = getValue(fixture.submitOperation(OperationType.MAINTENANCE, false, "node-1"));
+        OperationStatus view = getValue(fixture.submitOperation(OperationType.MAINTENANCE, false, "node-1"));
 
         assertThat(view.state()).isEqualTo(OperationState.RUNNING);
         assertThat(fixture.scheduler.readNanos() - startNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(200));
@@ -171,7 +170,7 @@ class CoordinatorTest {
         fixture.runSeconds(60);
         LedgerState expectedState = fixture.getState();
 
-        OperationView view = getValue(fixture.submitOperation(OperationType.DRAIN, true, "node-1"));
+        OperationStatus view = getValue(fixture.submitOperation(OperationType.DRAIN, true, "node-1"));
 
         assertThat(view.id()).isZero();
         assertThat(view.affectedPartitions()).isEqualTo(32);

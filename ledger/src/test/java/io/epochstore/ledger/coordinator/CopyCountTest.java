@@ -2,10 +2,10 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
-import io.epochstore.ledger.view.ClusterView;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -158,7 +158,7 @@ class CopyCountTest {
     /** Returns the numbers of blobs with 0, 1, 2 and 3 live copies. */
     private List<Long> listBlobCounts() {
         return fixture.describeCluster().redundancy().stream()
-                .map(ClusterView.Redundancy::blobCount)
+                .map(ClusterStatus.Redundancy::blobCount)
                 .toList();
     }
 }

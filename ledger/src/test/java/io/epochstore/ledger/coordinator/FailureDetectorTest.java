@@ -167,7 +167,7 @@ class FailureDetectorTest {
         Stream.of(names).forEach(name -> fixture.nodes.get(name).setRunning(false));
 
         fixture.runSeconds(60);
-        assertThat(fixture.describeCluster().nodesByHealth()).containsEntry(NodeHealth.DOWN, 3);
+        assertThat(fixture.describeCluster().nodesByHealth()).containsEntry("DOWN", 3);
         assertThat(fixture.listCheckCodes()).contains("MASS_FAILURE");
         assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
 

@@ -2,11 +2,11 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.PartitionRecord;
-import io.epochstore.ledger.view.NodeView;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,7 @@ class FullnessTest {
         fixture.runUntil(() -> !fixture.getState().operations().get(operationId).isActive(), 60);
 
         for (String name : addedNames) {
-            NodeView added = fixture.describeNode(name);
+            NodeStatus added = fixture.describeNode(name);
             assertThat(listHomes())
                     .filteredOn(homeIds -> homeIds.contains(added.id()))
                     .hasSizeGreaterThanOrEqualTo(added.targetPartitionCount() - 1);

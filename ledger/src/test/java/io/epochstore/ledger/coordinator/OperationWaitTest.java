@@ -3,11 +3,11 @@ package io.epochstore.ledger.coordinator;
 import static io.epochstore.ledger.coordinator.CoordinatorFixture.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.OperationBlocker;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.ledger.state.Blocker;
-import io.epochstore.ledger.state.OperationState;
-import io.epochstore.ledger.view.OperationView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,11 +20,11 @@ class OperationWaitTest {
     void retireRunsWhileItsReleaseIsVerifiedAndIsBlockedByDamage() {
         node.canRelease = false;
         long operationId = submitOperation(OperationType.RETIRE).id();
-        assertOperation(operationId, OperationState.RUNNING, Blocker.Code.AWAITING_RELEASE);
+        assertOperation(operationId, OperationState.RUNNING, "AWAITING_RELEASE");
         assertThat(fixture.listCheckCodes()).isEmpty();
 
         fixture.nodes.get("node-4").damagedPartitions = List.of(node.heldPartitions.nextSetBit(0));
-        assertOperation(operationId, OperationState.BLOCKED, Blocker.Code.DAMAGED_COPIES);
+        assertOperation(operationId, OperationState.BLOCKED, "DAMAGED_COPIES");
 
         fixture.nodes.get("node-4").damagedPartitions = List.of();
         node.canRelease = true;
@@ -55,22 +55,22 @@ class OperationWaitTest {
     void declaredLossShowsItsWaitForTheMajority() {
         fixture.killNodes("node-1");
 
-        OperationView view = submitOperation(OperationType.DECLARE_LOSS);
+        OperationStatus view = submitOperation(OperationType.DECLARE_LOSS);
 
         assertThat(view.state()).isEqualTo(OperationState.RUNNING);
-        assertThat(view.blockers()).extracting(Blocker::code).containsExactly(Blocker.Code.AWAITING_FENCE);
+        assertThat(view.blockers()).extracting(OperationBlocker::code).containsExactly("AWAITING_FENCE");
     }
 
-    private OperationView submitOperation(OperationType type) {
+    private OperationStatus submitOperation(OperationType type) {
         return getValue(fixture.submitOperation(type, false, "node-1"));
     }
 
-    private void assertOperation(long operationId, OperationState expectedState, Blocker.Code... expectedCodes) {
+    private void assertOperation(long operationId, OperationState expectedState, String... expectedCodes) {
         fixture.runSeconds(5);
-        OperationView view = getValue(fixture.<AdminResult<OperationView>>awaitResult(
+        OperationStatus view = getValue(fixture.<AdminResult<OperationStatus>>awaitResult(
                 callback -> fixture.coordinator.getAdmin().describeOperation(operationId, callback)));
 
-        assertThat(view.blockers()).extracting(Blocker::code).containsExactly(expectedCodes);
+        assertThat(view.blockers()).extracting(OperationBlocker::code).containsExactly(expectedCodes);
         assertThat(view.state()).isEqualTo(expectedState);
     }
 }

@@ -2,13 +2,13 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.Reachability;
-import io.epochstore.ledger.view.Traffic;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
-import io.epochstore.ledger.state.OperationState;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;

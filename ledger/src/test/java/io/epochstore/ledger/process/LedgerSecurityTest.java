@@ -54,7 +54,7 @@ class LedgerSecurityTest {
                 admin.waitUntil(
                         "a change",
                         Duration.ofSeconds(60),
-                        () -> admin.updateSettings(change).has("settings"));
+                        () -> admin.updateSettings(change).settings().keySet().containsAll(change.keySet()));
                 assertThat(reader.getStatus().epoch()).isEqualTo(2);
                 assertForbidden(() -> reader.updateSettings(change));
                 assertForbidden(writer::getStatus);

@@ -13,6 +13,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
@@ -205,7 +206,7 @@ class OperationTest {
 
         assertThat(fixture.describeOperation(drain).state()).isEqualTo(OperationState.CANCELLED);
         assertThat(fixture.describeOperation(drain).blockers().getFirst().code())
-                .isEqualTo(Blocker.Code.SUPERSEDED);
+                .isEqualTo("SUPERSEDED");
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.epochstore.simulator.check;
 
+import io.epochstore.admin.api.AdvisedRequest;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.ledger.view.AdvisedRequest;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.HealthCheck;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
@@ -38,7 +38,7 @@ public final class StatusChecker {
     }
 
     /** {@code isReachable} selects the machines that a client's request can reach. */
-    public void checkView(ClusterView view, Predicate<StorageMachine> isReachable) {
+    public void checkView(ClusterStatus view, Predicate<StorageMachine> isReachable) {
         cluster.environment.countPath("status." + view.health());
         List<StorageMachine> machines = listServing(isReachable);
         ClusterMap map = cluster.getMap();
@@ -61,13 +61,13 @@ public final class StatusChecker {
                         view.health(),
                         view.checks().stream().map(HealthCheck::code).toList(),
                         view.redundancy().stream()
-                                .map(ClusterView.Redundancy::partitionCount)
+                                .map(ClusterStatus.Redundancy::partitionCount)
                                 .toList(),
                         machines,
                         Arrays.toString(copyCounts),
                         rarestBlobs);
         int reportedCount = 0;
-        for (ClusterView.Redundancy level : view.redundancy().reversed()) {
+        for (ClusterStatus.Redundancy level : view.redundancy().reversed()) {
             reportedCount += level.partitionCount();
             long actualCount = Arrays.stream(copyCounts)
                     .filter(count -> count >= level.liveCopies())

@@ -1,6 +1,7 @@
 package io.epochstore.simulator.cluster;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.coordinator.CoordinatorConfig;
@@ -8,7 +9,6 @@ import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;

@@ -1,16 +1,16 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.admin.api.AdvisedRequest;
+import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.state.OperationRequest;
-import io.epochstore.ledger.state.OperationState;
 import io.epochstore.ledger.state.RejectionCode;
-import io.epochstore.ledger.view.AdvisedRequest;
-import io.epochstore.ledger.view.ClusterView;
-import io.epochstore.ledger.view.OperationView;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.check.LedgerChecker;
 import io.epochstore.simulator.check.Traces;
@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,16 +54,16 @@ public final class Operator {
             LedgerMember member,
             OperationType type,
             List<String> nodeNames,
-            Consumer<AdminResult<OperationView>> callback) {
+            Consumer<AdminResult<OperationStatus>> callback) {
         submitRequest(member, createRequest(type, nodeNames, List.of()), callback);
     }
 
     /** Runs the simulation until the leader has answered. Empty if there is none. */
-    public Optional<ClusterView> fetchClusterView() {
+    public Optional<ClusterStatus> fetchClusterView() {
         return callLeader(LedgerAdmin::describeCluster);
     }
 
-    static List<AdvisedRequest> listAdvice(ClusterView view) {
+    static List<AdvisedRequest> listAdvice(ClusterStatus view) {
         return view.checks().stream()
                 .flatMap(check -> Stream.ofNullable(check.request()))
                 .distinct()
@@ -71,15 +72,15 @@ public final class Operator {
 
     /** Runs the simulation until the leader has answered a dry run of {@code advice}. Empty if there is none. */
     Optional<String> fetchDryRunAnswer(AdvisedRequest advice) {
-        OperationRequest request = createRequest(advice.type(), advice.nodes(), advice.digests());
-        return this.<AdminResult<OperationView>>callLeader(
+        OperationRequest request = createRequest(advice);
+        return this.<AdminResult<OperationStatus>>callLeader(
                         (admin, callback) -> admin.submitOperation(request, true, callback))
                 .map(Operator::describeResult);
     }
 
     void submitAdvice(AdvisedRequest advice) {
         environment.countPath("advice." + advice.type());
-        submitRequest(pickMember(), createRequest(advice.type(), advice.nodes(), advice.digests()), _ -> {});
+        submitRequest(pickMember(), createRequest(advice), _ -> {});
     }
 
     void changeSetting(Setting setting, String value) {
@@ -117,7 +118,7 @@ public final class Operator {
     }
 
     private void submitRequest(
-            LedgerMember member, OperationRequest request, Consumer<AdminResult<OperationView>> callback) {
+            LedgerMember member, OperationRequest request, Consumer<AdminResult<OperationStatus>> callback) {
         Supplier<String> description = () -> "%s of %s"
                 .formatted(
                         request.type(),
@@ -135,9 +136,13 @@ public final class Operator {
         }));
     }
 
-    private static String describeResult(AdminResult<OperationView> result) {
+    private OperationRequest createRequest(AdvisedRequest advice) {
+        return createRequest(Objects.requireNonNull(advice.type()), advice.nodes(), advice.digests());
+    }
+
+    private static String describeResult(AdminResult<OperationStatus> result) {
         return switch (result) {
-            case AdminResult.Success(OperationView view) ->
+            case AdminResult.Success(OperationStatus view) ->
                 view.state() == OperationState.REFUSED ? "REFUSED" : ACCEPTED;
             case AdminResult.Failure(RejectionCode code, String _) -> code.name();
         };

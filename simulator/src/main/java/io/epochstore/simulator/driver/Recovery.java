@@ -1,13 +1,13 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.admin.api.AdvisedRequest;
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
-import io.epochstore.ledger.view.AdvisedRequest;
-import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
@@ -110,7 +110,7 @@ public final class Recovery {
         }
     }
 
-    private void followAdvice(ClusterView view) {
+    private void followAdvice(ClusterStatus view) {
         List<AdvisedRequest> allAdvice = Operator.listAdvice(view);
         advicePollCounts.keySet().retainAll(allAdvice);
         for (AdvisedRequest advice : allAdvice) {

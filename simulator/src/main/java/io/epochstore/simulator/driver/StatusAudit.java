@@ -1,7 +1,7 @@
 package io.epochstore.simulator.driver;
 
-import io.epochstore.ledger.view.AdvisedRequest;
-import io.epochstore.ledger.view.ClusterView;
+import io.epochstore.admin.api.AdvisedRequest;
+import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Invariant;
@@ -41,7 +41,7 @@ public final class StatusAudit {
         }
     }
 
-    private void checkAdvice(ClusterView view, AdvisedRequest advice, Predicate<StorageMachine> isReachable) {
+    private void checkAdvice(ClusterStatus view, AdvisedRequest advice, Predicate<StorageMachine> isReachable) {
         Invariant.TRUE_ADVICE.require(
                 !checkers.status().abandonsReachableData(advice, isReachable),
                 () -> advice + " gives up data that a running node has");

@@ -1,0 +1,70 @@
+package io.epochstore.admin.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.version.ProcessVersion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One storage node.
+ *
+ * @param version the release with which it last registered, which supports the cluster versions {@code minVersion} to {@code maxVersion}
+ * @param suspectedBy the nodes whose gossip suspects this one
+ * @param safeToStop whether the process may be stopped now (P8); withdrawn if that stops being true
+ * @param reachable false while all recent pings of its RPC port have failed
+ * @param lastHeartbeatEpoch null, as is the age, if this member has had no heartbeat from the node
+ * @param partitionCount the partitions whose current set contains the node
+ * @param targetPartitionCount its share by weight
+ * @param laggingPartitionCount the partitions in which it has for several seconds lacked blobs
+ */
+public record NodeStatus(
+        int id,
+        String name,
+        String rack,
+        String host,
+        String address,
+        String httpUrl,
+        @JsonProperty("state") String stateName,
+        @JsonProperty("health") String healthName,
+        long incarnation,
+        String version,
+        int minVersion,
+        int maxVersion,
+        boolean suspected,
+        List<String> suspectedBy,
+        boolean safeToStop,
+        boolean diskHealthy,
+        boolean reachable,
+        boolean full,
+        @Nullable Long lastHeartbeatEpoch,
+        @Nullable Long heartbeatAgeMillis,
+        int partitionCount,
+        int targetPartitionCount,
+        int backfillPartitionCount,
+        int laggingPartitionCount,
+        long blobCount,
+        long damagedBlobCount,
+        long usedBytes,
+        long freeBytes,
+        long capacityBytes,
+        Traffic traffic) {
+    /** Completes the response of a ledger of version 1, which reports neither versions nor reachability. */
+    public NodeStatus {
+        if (version == null) {
+            version = ProcessVersion.FIRST.release();
+            minVersion = ProcessVersion.FIRST.minVersion();
+            maxVersion = ProcessVersion.FIRST.maxVersion();
+            reachable = true;
+        }
+    }
+
+    public @Nullable NodeState state() {
+        return EnumNames.findConstant(NodeState.class, stateName);
+    }
+
+    public @Nullable NodeHealth health() {
+        return EnumNames.findConstant(NodeHealth.class, healthName);
+    }
+}
