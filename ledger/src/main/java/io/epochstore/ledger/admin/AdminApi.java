@@ -6,6 +6,7 @@ import io.epochstore.admin.api.Freshness;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
+import io.epochstore.http.HttpHandler;
 import io.epochstore.http.ResourceHandler;
 import io.epochstore.http.Router;
 import io.epochstore.ledger.raft.RaftMember;
@@ -78,9 +79,12 @@ public final class AdminApi implements AutoCloseable {
                 AdminRoute.SEEDS.path(),
                 readPolicy,
                 exchange -> exchange.sendJson(HttpResponseStatus.OK, AdminJson.createDocument(queries.listSeeds())));
-        addBlockingRoute(HttpMethod.GET, "/metrics", readPolicy, new LedgerMetrics(context)::sendMetrics);
-        router.addRoute(HttpMethod.GET, "/healthz", AccessPolicy.PUBLIC, AdminApi::sendOk);
-        router.addRoute(HttpMethod.GET, "/readyz", AccessPolicy.PUBLIC, this::sendReadiness);
+        router.addControlRoute(
+                "/metrics",
+                readPolicy,
+                offloadHandler(new LedgerMetrics(context)::sendMetrics, new Semaphore(MAX_REQUEST_COUNT)));
+        router.addControlRoute("/healthz", AccessPolicy.PUBLIC, AdminApi::sendOk);
+        router.addControlRoute("/readyz", AccessPolicy.PUBLIC, this::sendReadiness);
         router.addRoute(
                 HttpMethod.GET,
                 "/openapi.json",
@@ -130,15 +134,20 @@ public final class AdminApi implements AutoCloseable {
     }
 
     private void addBlockingRoute(HttpMethod method, String pattern, AccessPolicy policy, BlockingHandler handler) {
-        router.addRoute(method, pattern, policy, exchange -> {
-            if (!requestPermits.tryAcquire()) {
-                throw HttpException.createOverloaded(MAX_REQUEST_COUNT + " admin requests are in progress");
-            }
-            threads.execute(() -> runHandler(handler, exchange));
-        });
+        router.addRoute(method, pattern, policy, offloadHandler(handler, requestPermits));
     }
 
-    private void runHandler(BlockingHandler handler, HttpExchange exchange) {
+    /** Runs {@code handler} on a virtual thread, which holds one of {@code permits}. */
+    private HttpHandler offloadHandler(BlockingHandler handler, Semaphore permits) {
+        return exchange -> {
+            if (!permits.tryAcquire()) {
+                throw HttpException.createOverloaded(MAX_REQUEST_COUNT + " admin requests are in progress");
+            }
+            threads.execute(() -> runHandler(handler, exchange, permits));
+        };
+    }
+
+    private void runHandler(BlockingHandler handler, HttpExchange exchange, Semaphore permits) {
         try {
             handler.handleExchange(exchange);
         } catch (IOException e) {
@@ -148,7 +157,7 @@ public final class AdminApi implements AutoCloseable {
         } catch (RuntimeException e) {
             exchange.sendFailure(e);
         } finally {
-            requestPermits.release();
+            permits.release();
         }
     }
 
