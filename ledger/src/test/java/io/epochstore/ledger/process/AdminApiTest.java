@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
@@ -110,9 +109,8 @@ class AdminApiTest {
 
     /** Formats one of the router's private records as {@code METHOD pattern}. */
     private static String formatRoute(Object route) {
-        List<?> segments = FieldSupport.EXTRACTION.fieldValue("segments", List.class, route);
         return FieldSupport.EXTRACTION.fieldValue("method", Object.class, route) + " "
-                + segments.stream().map(String::valueOf).collect(Collectors.joining("/"));
+                + FieldSupport.EXTRACTION.fieldValue("pattern", String.class, route);
     }
 
     private static void checkVersions(TestLedger ledger, int member) {
