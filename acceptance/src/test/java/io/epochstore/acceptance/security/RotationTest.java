@@ -41,7 +41,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import tools.jackson.databind.JsonNode;
 
 /** The documented procedures, under load. As in production, the commands change a copy that reaches the machines later. */
 class RotationTest {
@@ -213,12 +212,9 @@ class RotationTest {
     }
 
     private List<String> listCheckedNames(String code) {
-        return callAdmin(admin -> admin.getDocument("/v1/cluster"))
-                .path("checks")
-                .valueStream()
-                .filter(check -> check.path("code").asString().equals(code))
-                .flatMap(check -> check.path("nodes").valueStream())
-                .map(JsonNode::asString)
+        return callAdmin(AdminClient::getStatus).checks().stream()
+                .filter(check -> check.code().equals(code))
+                .flatMap(check -> check.nodes().stream())
                 .toList();
     }
 
