@@ -88,7 +88,10 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     abstract void handleFrame(long requestId, ByteBuf body);
 
     /** Called when input has arrived, before it is parsed. */
-    abstract void handleRead();
+    void handleRead() {}
+
+    /** Called before frames are parsed: after a read, and after a pause. */
+    void beginBatch() {}
 
     abstract void handleProtocolError(Failure failure);
 
@@ -182,6 +185,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (buffer != null) {
             isParsing = true;
             try {
+                beginBatch();
                 parseBuffer(buffer);
             } finally {
                 isParsing = false;

@@ -59,6 +59,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     private boolean isAwaitingFallback;
 
     private long loopDelayNanos;
+    private long batchNanos;
     private boolean hasProgressed;
     private long lastProgressNanos;
 
@@ -124,7 +125,8 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     }
 
     @Override
-    void handleRead() {
+    void beginBatch() {
+        batchNanos = loop.readNanos();
         loopDelayNanos = loop.getQueueDelayNanos();
     }
 
@@ -169,7 +171,8 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
             return Verdict.DEFERRED;
         }
         RequestClass requestClass = RequestClass.forTag(buffer.getByte(bodyIndex + Long.BYTES));
-        return admission.offerHeader(requestId, requestClass, bodyBytes, buffer.getLong(bodyIndex), loopDelayNanos);
+        return admission.offerHeader(
+                requestId, requestClass, bodyBytes, buffer.getLong(bodyIndex), loopDelayNanos, batchNanos);
     }
 
     @Override

@@ -81,7 +81,8 @@ final class SimulatedConnection implements ConnectionAdmission.Connection {
                     requestClass,
                     countContentBytes(request),
                     delivery.call.timing,
-                    loop.getQueueDelayNanos());
+                    loop.getQueueDelayNanos(),
+                    loop.readNanos());
             if (verdict != Verdict.DEFERRED) {
                 unreadIds.remove();
             }

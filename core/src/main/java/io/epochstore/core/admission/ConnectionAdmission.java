@@ -84,10 +84,10 @@ public final class ConnectionAdmission {
      *
      * @param timing from {@link RequestTiming#encodeTiming}
      * @param loopDelayNanos how long input now waits for the server's loop
+     * @param nowNanos a time after the header arrived. One reading of the clock serves a whole batch
      */
     public Verdict offerHeader(
-            long requestId, RequestClass offeredClass, int bodyBytes, long timing, long loopDelayNanos) {
-        long nowNanos = loop.readNanos();
+            long requestId, RequestClass offeredClass, int bodyBytes, long timing, long loopDelayNanos, long nowNanos) {
         long sendNanos = nowNanos - clientTiming.estimateAgeNanos(timing, nowNanos);
         requestClass = offeredClass;
         requestBytes = REQUEST_OVERHEAD_BYTES + bodyBytes;

@@ -19,6 +19,10 @@ final class MemoryPool {
     private final Priority priority;
     private final NavigableSet<Entry> queue =
             new TreeSet<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::sequence));
+
+    /** Mirrors the queue, since every request asks several times. */
+    private boolean hasWaiters;
+
     private long usedBytes;
     private long virtualTime;
     private long nextSequence;
@@ -37,7 +41,7 @@ final class MemoryPool {
     }
 
     boolean hasWaiters() {
-        return !queue.isEmpty();
+        return hasWaiters;
     }
 
     /** Whether {@code account}, which is not in the queue, gets {@code byteCount} now. */
@@ -67,6 +71,7 @@ final class MemoryPool {
 
     void removeEntry(Entry entry) {
         queue.remove(entry);
+        hasWaiters = !queue.isEmpty();
     }
 
     /** Grants one waiting reservation if it can, and returns whether it did. */
@@ -92,6 +97,7 @@ final class MemoryPool {
         var entry =
                 new Entry(account, startTime, startTime + account.getUsedBytes() + account.getAwaitedBytes(), sequence);
         queue.add(entry);
+        hasWaiters = true;
         return entry;
     }
 
