@@ -24,8 +24,7 @@ public final class ChannelHandoff {
             try {
                 target.execute(() -> registerChannel(channel, target, holder, onMoved));
             } catch (RejectedExecutionException e) {
-                holder.releaseInput();
-                channel.close();
+                discardChannel(channel);
             }
         });
     }
@@ -36,9 +35,16 @@ public final class ChannelHandoff {
                 onMoved.run();
                 holder.replayInput();
             } else {
-                holder.releaseInput();
-                channel.close();
+                discardChannel(channel);
             }
         });
+    }
+
+    /** Netty does not remove the handlers of an unregistered channel that closes, and only that releases their buffers. */
+    private static void discardChannel(Channel channel) {
+        channel.close();
+        while (channel.pipeline().first() != null) {
+            channel.pipeline().removeFirst();
+        }
     }
 }

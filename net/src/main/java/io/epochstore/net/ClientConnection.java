@@ -10,6 +10,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.ServerSession;
@@ -367,14 +368,14 @@ final class ClientConnection extends FramedConnection {
     private void openSocket(@Nullable InetAddress address, @Nullable ClientCredentials credentials) {
         if (address == null) {
             close(ErrorCode.UNREACHABLE, "cannot resolve the host name");
-        } else if (loop.getNettyLoop().isShuttingDown()) {
-            handleLoopClose();
         }
         if (isClosed()) {
             return;
         }
+        // Without decryption, receiving a response is too little work to be worth a hand-off.
+        boolean isPlainBulk = credentials == null && hello.lane() == Lane.BULK;
         new Bootstrap()
-                .group(loop.selectSocketThread(hello.lane()))
+                .group(isPlainBulk ? loop.getNettyLoop() : loop.selectSocketThread(hello.lane()))
                 .channel(NettyEventLoop.getSocketChannelType())
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)

@@ -202,7 +202,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         input.recordSkippedBytes(skippedBytes);
         buffers.forEach(bytes -> input.appendBytes(readContext.alloc(), bytes));
         handleRead();
-        parseFrames();
+        try {
+            parseFrames();
+        } catch (Throwable e) {
+            exceptionCaught(readContext, e);
+        }
     }
 
     private void parseBuffer(ByteBuf buffer) {

@@ -38,12 +38,15 @@ final class HandshakeQueue<T> {
 
     /** Removes the connection whose turn it is. The queue is not empty. */
     T removeNext(long nowNanos) {
-        Map.Entry<InetAddress, SequencedMap<T, Long>> turn = queuesByAddress.pollFirstEntry();
+        long firstArrivalNanos =
+                queuesByAddress.firstEntry().getValue().firstEntry().getValue();
+        boolean isLate = hasAbandonedConnection || nowNanos - firstArrivalNanos >= MAX_FIFO_WAIT_NANOS;
+        SequencedMap<InetAddress, SequencedMap<T, Long>> turns = isLate ? queuesByAddress.reversed() : queuesByAddress;
+        Map.Entry<InetAddress, SequencedMap<T, Long>> turn = turns.pollFirstEntry();
         SequencedMap<T, Long> queue = turn.getValue();
-        boolean isLate = hasAbandonedConnection || nowNanos - queue.firstEntry().getValue() >= MAX_FIFO_WAIT_NANOS;
         T connection = (isLate ? queue.pollLastEntry() : queue.pollFirstEntry()).getKey();
         if (!queue.isEmpty()) {
-            queuesByAddress.putLast(turn.getKey(), queue);
+            turns.putLast(turn.getKey(), queue);
         }
         return connection;
     }

@@ -3,7 +3,6 @@ package io.epochstore.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +102,9 @@ final class InputBuffer {
         if (bytes.readableBytes() >= bytes.capacity() / 2) {
             return chain.addComponent(true, bytes);
         }
-        // A slow sender must not pin a whole receive buffer for every few bytes.
-        chain.addComponent(true, Unpooled.copiedBuffer(bytes));
+        // A slow sender must not pin a whole receive buffer for every few bytes, nor fill the heap with survivors.
+        chain.addComponent(
+                true, bytes.alloc().directBuffer(bytes.readableBytes()).writeBytes(bytes));
         bytes.release();
         return chain;
     }

@@ -38,11 +38,6 @@ final class InputHolder extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void releaseInput() {
-        messages.forEach(ReferenceCountUtil::release);
-        messages.clear();
-    }
-
     @Override
     public void handlerAdded(ChannelHandlerContext addedContext) {
         context = addedContext;
@@ -50,7 +45,8 @@ final class InputHolder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext removedContext) {
-        releaseInput();
+        messages.forEach(ReferenceCountUtil::release);
+        messages.clear();
     }
 
     @Override

@@ -18,7 +18,8 @@ final class LoopDelayMeter {
     /** An iteration counts from its first call, so an idle loop pays nothing. */
     long getDelayNanos() {
         long nowNanos = System.nanoTime();
-        if (!isInIteration) {
+        // A loop that has shut down still runs its last tasks, but accepts no more.
+        if (!isInIteration && !loop.isShutdown()) {
             isInIteration = true;
             startNanos = nowNanos;
             // A loop that has since waited for input had no backlog.

@@ -155,10 +155,9 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
         int skippedBytes = skippedByteCount;
         batch = new ArrayList<>();
         skippedByteCount = 0;
-        NettyEventLoop loop = connection.loop;
+
         try {
-            loop.getNettyLoop()
-                    .execute(() -> loop.runGuarded(() -> connection.receiveBatch(context, skippedBytes, buffers)));
+            connection.loop.getNettyLoop().execute(() -> connection.receiveBatch(context, skippedBytes, buffers));
         } catch (RejectedExecutionException e) {
             buffers.forEach(ByteBuf::release);
         }

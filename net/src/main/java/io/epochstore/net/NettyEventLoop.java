@@ -71,6 +71,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private @Nullable List<io.netty.channel.EventLoop> socketThreads;
     private volatile boolean hasSocketThreads = true;
     private volatile boolean isHelperPriorityLow;
+    private boolean hasRunCloseListeners;
 
     /**
      * Creates a loop.
@@ -89,9 +90,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         group = createGroup(createThreadFactory(threadName), 1);
         nettyLoop = group.next();
         workers = createPool(createHelperFactory("worker-" + threadName), WORKER_THREAD_COUNT);
-        var threadLoop = (SingleThreadEventLoop) nettyLoop;
-        delayMeter = new LoopDelayMeter(threadLoop);
-        threadLoop.addShutdownHook(() -> List.copyOf(closeListeners).forEach(this::runGuarded));
+        delayMeter = new LoopDelayMeter((SingleThreadEventLoop) nettyLoop);
     }
 
     static Class<? extends ServerSocketChannel> getServerChannelType() {
@@ -163,9 +162,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return resolver;
     }
 
-    /** Has {@code listener} run on the loop when that closes. Called on the loop. */
+    /** Has {@code listener} run on the loop when that closes, or now if it is closing. Called on the loop. */
     void addCloseListener(Runnable listener) {
-        closeListeners.add(listener);
+        if (hasRunCloseListeners) {
+            listener.run();
+        } else {
+            closeListeners.add(listener);
+        }
     }
 
     void removeCloseListener(Runnable listener) {
@@ -227,6 +230,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
     public void close() {
+        // Not a shutdown hook, which Netty skips if other tasks arrive until the end.
+        execute(() -> {
+            hasRunCloseListeners = true;
+            List.copyOf(closeListeners).forEach(this::runGuarded);
+            closeListeners.clear();
+        });
         group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         if (!isInLoop()) {
             group.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);

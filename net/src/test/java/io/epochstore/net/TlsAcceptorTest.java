@@ -46,6 +46,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +111,25 @@ class TlsAcceptorTest {
         assertThat(responses.stream().map(CompletableFuture::join)).containsOnly(Response.DONE);
     }
 
+    /** The checks are those for uncaught exceptions and for leaks. */
+    @RepeatedTest(20)
+    void closesCleanlyDuringHandshakesAndTransfers() {
+        Endpoint server = fixture.startServer(createConfig(CLUSTER_ID, 0, serverCredentials), ECHO_HANDLER);
+        Request chunk = new BlobRequest.StageChunk(1, RpcFixture.DIGEST, 0, 0, new byte[500_000]);
+        List<CompletableFuture<Response>> responses = new ArrayList<>();
+        for (int index = 0; index < 30; index++) {
+            var client = new NettyTransport(fixture.clientLoop, CLUSTER_ID, peerCredentials);
+            Stream.of(chunk, chunk, PEER_REQUEST)
+                    .forEach(request -> responses.add(fixture.sendRequest(client, server, request, TIMEOUT)));
+        }
+        responses.getFirst().join();
+
+        fixture.serverLoop.close();
+        fixture.clientLoop.close();
+
+        assertThat(responses).allMatch(CompletableFuture::isDone);
+    }
+
     @Test
     void limitsTheHandshakesInProgressButNotForeverToSilentClients() throws Exception {
         int port = startAcceptor();
@@ -141,6 +161,16 @@ class TlsAcceptorTest {
         assertThat(Stream.generate(() -> queue.removeNext(0)).limit(6)).containsExactly(8, 7, 6, 5, 4, 3);
         IntStream.range(0, 2).forEach(index -> queue.addConnection(busyAddress, index, 0));
         assertThat(queue.removeNext(0)).isZero();
+    }
+
+    @Test
+    void aLateQueueOfSeparateHostsServesItsNewest() {
+        HandshakeQueue<Integer> queue = new HandshakeQueue<>();
+        IntStream.range(1, 4)
+                .forEach(index -> queue.addConnection(InetAddress.ofLiteral("127.0.0." + index), index, 0));
+
+        assertThat(Stream.generate(() -> queue.removeNext(TIMEOUT.toNanos())).limit(3))
+                .containsExactly(3, 2, 1);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.epochstore.net.security;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.security.PrivateKey;
@@ -21,7 +23,7 @@ final class TlsContexts {
     /** Returns a context that verifies a client certificate if there is one. */
     static SslContext createRpcServerContext(
             PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) throws SSLException {
-        return SslContextBuilder.forServer(key, certificate)
+        return disableCompression(SslContextBuilder.forServer(key, certificate))
                 .protocols(RPC_TLS_VERSION)
                 .trustManager(authorities)
                 .clientAuth(ClientAuth.OPTIONAL)
@@ -29,7 +31,7 @@ final class TlsContexts {
     }
 
     static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate) throws SSLException {
-        return SslContextBuilder.forServer(key, certificate).build();
+        return disableCompression(SslContextBuilder.forServer(key, certificate)).build();
     }
 
     /**
@@ -39,10 +41,17 @@ final class TlsContexts {
     static SslContext createRpcClientContext(
             @Nullable PrivateKey key, @Nullable X509Certificate certificate, List<X509Certificate> authorities)
             throws SSLException {
-        SslContextBuilder builder = SslContextBuilder.forClient()
+        SslContextBuilder builder = disableCompression(SslContextBuilder.forClient())
                 .protocols(RPC_TLS_VERSION)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null);
         return (key == null ? builder : builder.keyManager(key, certificate)).build();
+    }
+
+    /** Netty would compress the certificate in every handshake, which saves no packet. */
+    private static SslContextBuilder disableCompression(SslContextBuilder builder) {
+        return builder.option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build());
     }
 }
