@@ -19,9 +19,11 @@ import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.ReplacementGate;
+import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
 import io.epochstore.simulator.driver.Recovery;
@@ -131,8 +133,8 @@ final class ScriptedSchedule {
     }
 
     private void runStep(String verb, List<String> arguments) {
-        StorageMachine machine = machines.get(arguments.getFirst());
-        String object = arguments.getLast();
+        StorageMachine machine = arguments.isEmpty() ? null : machines.get(arguments.getFirst());
+        String object = arguments.isEmpty() ? "" : arguments.getLast();
         switch (verb) {
             case "write" -> sendWrite(machine, object, 0);
             case "stalewrite" -> sendWrite(machine, object, 1);
@@ -190,6 +192,8 @@ final class ScriptedSchedule {
                         RETRY_TIME);
             }
             case "move" -> applyMove(Move.Kind.REBALANCE, machine, machines.get(object));
+            case "defer" -> applyMove(Move.Kind.SUBSTITUTE, machine, machines.get(object));
+            case "expectdegraded" -> requireNoPartitionWithThreeCopies();
             case "substitute" -> {
                 applyMove(Move.Kind.SUBSTITUTE, machine, machines.get(object));
                 applyMove(Move.Kind.BACKFILL, machines.get(object), machines.get(object));
@@ -307,6 +311,13 @@ final class ScriptedSchedule {
         NavigableMap<Integer, Long> values = new TreeMap<>();
         cluster.getMap().nodes().forEach(node -> values.put(node.id(), function.apply(node)));
         return values;
+    }
+
+    /** First lets the current members sync, so that none reports a lag, and waits for the usage reports. */
+    private void requireNoPartitionWithThreeCopies() {
+        permitMessages((_, _, message) -> message instanceof SyncRequest, () -> false, Duration.ofSeconds(30));
+        ClusterView view = simulation.operator.fetchClusterView().orElseThrow();
+        Invariant.TRUE_STATUS.require(view.redundancy().getLast().partitionCount() == 0, view.redundancy()::toString);
     }
 
     private void readBlobs() {

@@ -126,8 +126,12 @@ final class PartitionCopies {
 
     private boolean holdsWritesOf(ServingNode node, ReplicaSet set) {
         int nodeId = node.info().id();
+        // A member that has left fetches no write that it missed, and a deferred backfill keeps its set from settling.
+        boolean mayKeepGap = !assignment.current().contains(nodeId)
+                && !assignment.deferredNodeIds().isEmpty();
         return assignment.getSyncedEpoch(nodeId) >= set.endEpoch()
                 || (set.contains(nodeId)
+                        && !mayKeepGap
                         && (assignment.isFullHolder(nodeId) || !node.info().hasRestartedSince(set)));
     }
 
