@@ -204,6 +204,13 @@ public final class DataDirectory {
         return opened;
     }
 
+    /** A declaration of loss can destroy an intact copy, if that is unreadable at the time. */
+    void recordDiscard(Digest digest) {
+        if (records.findIntactRecord(digest) != null) {
+            destructionNanos.put(digest, environment.readNanos());
+        }
+    }
+
     void closeStore() {
         closedDigests = new LinkedHashSet<>(listIndexedDigests());
         store = null;
