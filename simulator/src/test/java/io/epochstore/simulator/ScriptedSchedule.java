@@ -19,7 +19,6 @@ import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.ReplacementGate;
-import io.epochstore.ledger.view.ClusterView;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
@@ -316,7 +315,7 @@ final class ScriptedSchedule {
     /** First lets the current members sync, so that none reports a lag, and waits for the usage reports. */
     private void requireNoPartitionWithThreeCopies() {
         permitMessages((_, _, message) -> message instanceof SyncRequest, () -> false, Duration.ofSeconds(30));
-        ClusterView view = simulation.operator.fetchClusterView().orElseThrow();
+        var view = simulation.operator.fetchClusterView().orElseThrow();
         Invariant.TRUE_STATUS.require(view.redundancy().getLast().partitionCount() == 0, view.redundancy()::toString);
     }
 

@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -142,8 +143,11 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         savedBlobs.recordAcknowledgment(machine, digest, epoch, receiveNanos);
     }
 
-    /** A node serves the copies that it holds in any state, also when it is cut off or not registered. */
+    /** Unless it is overloaded, a node serves the copies that it holds in any state, also when it is cut off or not registered. */
     private void checkUnservedRead(StorageMachine machine, Request request, Response response, long receiveNanos) {
+        if (response instanceof Response.Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+            return;
+        }
         if (request instanceof BlobRequest.ReadInline || request instanceof BlobRequest.Read) {
             Invariant.READABLE.require(
                     !machine.holdsCopy(getDigest(request))
