@@ -124,11 +124,13 @@ class MassFailureTest {
 
     private static boolean havePeersSynced(ClusterMap map, String nodeName) {
         int nodeId = map.findNode(nodeName).id();
-        return map.assignments().stream()
-                .allMatch(assignment -> assignment.previous().stream()
-                        .filter(set -> set.contains(nodeId))
-                        .allMatch(set -> set.listNodeIds().stream()
-                                .allMatch(id -> id == nodeId || assignment.getSyncedEpoch(id) >= set.endEpoch())));
+        return !map.getNode(nodeId).isLive()
+                && map.assignments().stream()
+                        .allMatch(assignment -> assignment.previous().stream()
+                                .filter(set -> set.contains(nodeId))
+                                .allMatch(set -> set.listNodeIds().stream()
+                                        .allMatch(id ->
+                                                id == nodeId || assignment.getSyncedEpoch(id) >= set.endEpoch())));
     }
 
     /**
