@@ -41,6 +41,13 @@ public final class Router {
         return this;
     }
 
+    /** Returns each route as {@code METHOD pattern}. */
+    public List<String> listRoutes() {
+        return routes.stream()
+                .map(route -> route.method() + " " + route.pattern())
+                .toList();
+    }
+
     /** Calls {@code listener} on the loop before the head of any response is sent. It may set headers. */
     public Router setResponseListener(BiConsumer<HttpExchange, HttpResponseStatus> listener) {
         responseListener = listener;

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -102,15 +101,8 @@ class AdminApiTest {
     /** Registering the routes uses no part of the context. */
     private static List<String> listServedRoutes() {
         try (var api = new AdminApi(new AdminContext(null, null, null, null, false), _ -> Set.of())) {
-            List<?> routes = FieldSupport.EXTRACTION.fieldValue("routes", List.class, api.getRouter());
-            return routes.stream().map(AdminApiTest::formatRoute).toList();
+            return api.getRouter().listRoutes();
         }
-    }
-
-    /** Formats one of the router's private records as {@code METHOD pattern}. */
-    private static String formatRoute(Object route) {
-        return FieldSupport.EXTRACTION.fieldValue("method", Object.class, route) + " "
-                + FieldSupport.EXTRACTION.fieldValue("pattern", String.class, route);
     }
 
     private static void checkVersions(TestLedger ledger, int member) {
