@@ -49,3 +49,12 @@ use the committed version.
   committed automatically, since release 0.1.0 cannot run beside it anyway.
 - A refused node exits instead of retrying. The ledger then sees only a stopped node, but the command that restarted it fails
   with both versions, and `node patch` has a restart timeout for commands that return early.
+
+## A member that diverged at the commit
+
+In a slow run of `RollingUpgradeTest`, the leader was stopped as diverged just after the commit, at log index 1,899. Only a run that passes
+1,024 entries has snapshots. The test's next release sets a new component in each history entry before the commit, which the rules forbid but nothing
+detects: snapshots and checksums omit it. A restarted member has it only in the entries after its snapshot, and the commit makes it count.
+
+Correcting the test's release would leave that mistake fatal in a real one, at the step that cannot be rolled back. The commit now starts from
+the state as a snapshot stores it, which costs one encoding and decoding for each upgrade.

@@ -28,6 +28,7 @@ import javax.tools.ToolProvider;
 /**
  * Builds a release of the next version from patched sources. It adds a field to messages and stored records, the setting
  * {@link #SETTING_KEY}, and a command that records in the history which nodes' profiles have the field set.
+ * Its reason is the type of the first history entry that has it.
  */
 final class NextRelease {
     static final ProcessVersion VERSION =
@@ -99,7 +100,8 @@ final class NextRelease {
         replaceFirst(
                 "io.epochstore.ledger.state.StateMachine", "switch \\(command\\) \\{", """
             $0 case Command.NextCommand _ -> draft.commitDecision(0, "%s", state.map().nodes().stream()
-                    .filter(node -> node.profile().hasNextField()).map(node -> node.id()).toList(), "");
+                    .filter(node -> node.profile().hasNextField()).map(node -> node.id()).toList(),
+                    state.recentHistory().stream().filter(entry -> entry.hasNextField()).findFirst().get().type());
             """.formatted(COMMAND_NAME));
         replaceFirst(
                 "io.epochstore.ledger.coordinator.AdminService",

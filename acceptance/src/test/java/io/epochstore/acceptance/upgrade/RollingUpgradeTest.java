@@ -2,6 +2,7 @@ package io.epochstore.acceptance.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
@@ -55,10 +56,11 @@ class RollingUpgradeTest {
         submitNewCommand();
 
         // Only node-1 has registered since the commit, and so has its new field in the replicated state.
+        // The history entries before the commit must lack it too, as they do on a member that has loaded a snapshot.
         assertThat(cluster.admin().listHistory(0, 10_000))
                 .filteredOn(entry -> entry.type().equals(NextRelease.COMMAND_NAME))
-                .extracting(HistoryEntry::nodes)
-                .containsExactly(List.of("node-1"));
+                .extracting(HistoryEntry::nodes, HistoryEntry::reason)
+                .containsExactly(tuple(List.of("node-1"), "version"));
         cluster.load().waitForWrites(50);
         cluster.verifyRecovery();
         ledgerObserver.assertOneOrderedHistory(MEMBER_NAMES);

@@ -29,16 +29,26 @@ public final class VersionCommit {
                     "cannot commit version %d: the cluster has committed version %d, which is irreversible"
                             .formatted(command.version(), oldVersion));
         }
-        if (draft.isVersion1()) {
-            // No process of version 1 can connect to a member that proposes this command.
-            Version1Rules.convertState(draft);
-        } else {
+        // No process of version 1 can connect to a member that proposes this command.
+        if (!draft.isVersion1()) {
             String error = findError(collectNodeVersions(draft.getBase()), command.version());
             if (error != null) {
                 return draft.reject(RejectionCode.INVALID_STATE, error);
             }
         }
         VersionGate.checkSupported(command.version());
+        return raiseVersion(draft.getBase(), command);
+    }
+
+    /**
+     * Starts from {@code state} as its snapshot stores it. A newer component that was set before the commit exists only on
+     * members that have loaded no snapshot since, so keeping it would make the members diverge.
+     */
+    private static Transition raiseVersion(LedgerState state, Command.CommitVersion command) {
+        Draft draft = new Draft(LedgerFormat.decodeSnapshot(LedgerFormat.encodeSnapshot(state)));
+        if (draft.isVersion1()) {
+            Version1Rules.convertState(draft);
+        }
         draft.setClusterVersion(command.version());
         String reason = "version=" + command.version() + " " + command.reason();
         return draft.commitEpoch(
