@@ -54,6 +54,8 @@ that fullness flaps around its 1%. The history of three runs on real processes (
 - `add` was done between two substitutions in one run, when the new nodes were the home of nothing. The plan was empty because every
   gate awaited a heartbeat, and partitions with substitutes count as unable to settle. A gate that a responsive node can open now defers the end.
 
+With both changes, one run made 99 rebalancing moves, all before the first node had space again.
+
 ## Advice
 
 Repeating the admission rules in the health checks would let the two drift apart. The checks run the state machine on the request instead, with the
