@@ -6,7 +6,10 @@ import io.epochstore.bench.check.OperationKind;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.check.Verdict;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,7 +26,7 @@ public final class LoadRecorder {
     private final List<SecondStatistics> seconds;
     private final SecondStatistics warmup = new SecondStatistics();
     private final List<FailedOperation> failures = new ArrayList<>();
-    private final long[][] successCountsByEndSecond;
+    private final Map<OperationKind, long[]> successCountsByEndSecond = new EnumMap<>(OperationKind.class);
     private long wrongCount;
     private long failedCount;
     private long permittedCount;
@@ -34,7 +37,9 @@ public final class LoadRecorder {
         this.seconds = Stream.generate(SecondStatistics::new)
                 .limit((long) Math.ceil(durationSeconds))
                 .toList();
-        this.successCountsByEndSecond = new long[seconds.size()][OperationKind.values().length];
+        for (OperationKind kind : OperationKind.values()) {
+            successCountsByEndSecond.put(kind, new long[seconds.size()]);
+        }
     }
 
     void recordOffer(long startNanos, long nowNanos) {
@@ -44,8 +49,8 @@ public final class LoadRecorder {
     void recordSuccess(OperationKind kind, long startNanos, long endNanos) {
         getSecond(startNanos).recordSuccess(kind, endNanos - startNanos);
         long endSecond = endNanos / RunClock.NANOS_PER_SECOND;
-        if (endNanos >= 0 && endSecond < successCountsByEndSecond.length) {
-            successCountsByEndSecond[(int) endSecond][kind.ordinal()]++;
+        if (endNanos >= 0 && endSecond < seconds.size()) {
+            Objects.requireNonNull(successCountsByEndSecond.get(kind))[(int) endSecond]++;
         }
     }
 
@@ -84,7 +89,7 @@ public final class LoadRecorder {
 
     /** Returns the number of correct answers that arrived in {@code second}, whenever their operations were due. */
     public long getSuccessCountEndingIn(int second, OperationKind kind) {
-        return successCountsByEndSecond[second][kind.ordinal()];
+        return Objects.requireNonNull(successCountsByEndSecond.get(kind))[second];
     }
 
     public long getWrongCount() {
