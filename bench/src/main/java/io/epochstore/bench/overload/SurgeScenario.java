@@ -2,6 +2,7 @@ package io.epochstore.bench.overload;
 
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.OperationKind;
+import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.micro.CpuStopwatch;
 import io.epochstore.bench.run.Protocol;
 import java.util.List;
@@ -65,6 +66,8 @@ final class SurgeScenario {
         checkRecovery(
                 series.slice(0, windowSeconds),
                 series.slice(fallSecond + RECOVERY_SECONDS, series.seconds().size()));
+        ClientInstance.sumCounters(requests.getClients())
+                .forEach((name, count) -> recorder.addFigure("client_" + name, count.doubleValue()));
         requests.verifySavedBlobs();
     }
 
