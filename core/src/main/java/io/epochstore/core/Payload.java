@@ -118,6 +118,17 @@ public final class Payload {
         return new Payload(slices);
     }
 
+    /** Returns a copy of a range, which the caller releases. Unlike a slice, it does not keep the other bytes in memory. */
+    public Payload copyRange(int offset, int rangeLength) {
+        Payload source = slice(offset, rangeLength);
+        if (array != null || rangeLength <= Limits.MAX_INLINE_BYTES) {
+            return new Payload(source.toArray());
+        }
+        ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(rangeLength, rangeLength);
+        source.writeTo(copy);
+        return new Payload(List.of(copy));
+    }
+
     /** Returns the content, without a copy, in a buffer that the caller or a channel must release. */
     public ByteBuf toRetainedBuffer() {
         checkInMemory();

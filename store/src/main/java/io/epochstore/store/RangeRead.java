@@ -48,6 +48,9 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
             return checkContent(
                     format, header, buffer.isDirect() ? new Payload(List.of(buffer)) : new Payload(buffer.array()));
         }
+        if (isWithinRecord() && getRecordLength() > Limits.MAX_INLINE_BYTES) {
+            return copyFromPooledRecord(format, file);
+        }
         byte[] bytes = copyFromRecords(format, file);
         return bytes == null ? null : new ReadResult.Found(copy.size(), null, new Payload(bytes));
     }
@@ -57,12 +60,20 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
     }
 
     private boolean isWholeRecord() {
-        return offset % Limits.CHUNK_BYTES == 0 && length == RecordFormat.getChunkLength(copy.size(), getChunkIndex());
+        return offset % Limits.CHUNK_BYTES == 0 && length == getRecordLength();
+    }
+
+    private boolean isWithinRecord() {
+        return offset % Limits.CHUNK_BYTES + length <= Limits.CHUNK_BYTES;
+    }
+
+    private int getRecordLength() {
+        return RecordFormat.getChunkLength(copy.size(), getChunkIndex());
     }
 
     /** A checksum covers a whole record, and a header separates two records. */
     private boolean canReadInPlace() {
-        return shouldVerify ? isWholeRecord() : offset % Limits.CHUNK_BYTES + length <= Limits.CHUNK_BYTES;
+        return shouldVerify ? isWholeRecord() : isWithinRecord();
     }
 
     private byte[] createHeaderBuffer() {
@@ -87,6 +98,20 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
             return null;
         }
         return new ReadResult.Found(copy.size(), shouldVerify ? null : header.contentChecksum(), content);
+    }
+
+    private ReadResult.@Nullable Found copyFromPooledRecord(RecordFormat format, DiskFile file) throws IOException {
+        int start = (int) (offset % Limits.CHUNK_BYTES);
+        ReadResult.Found record =
+                new RangeRead(copy, offset - start, getRecordLength(), true).readContent(format, file);
+        if (record == null) {
+            return null;
+        }
+        try {
+            return new ReadResult.Found(copy.size(), null, record.payload().copyRange(start, length));
+        } finally {
+            record.payload().release();
+        }
     }
 
     private byte @Nullable [] copyFromRecords(RecordFormat format, DiskFile file) throws IOException {

@@ -70,6 +70,10 @@ final class LocalStoreTest {
             assertThat(fixture.writeBlobs(List.of(blob))).containsOnly(WriteResult.OK);
             assertThat(StoreFixture.takeBytes((ReadResult.Found) readChunk(fixture, blob, offset)))
                     .isEqualTo(Arrays.copyOfRange(blob.content(), offset, size));
+            for (int start : new int[] {offset + 1, size - 10}) {
+                assertThat(StoreFixture.takeBytes((ReadResult.Found) readChunk(fixture, blob, start)))
+                        .isEqualTo(Arrays.copyOfRange(blob.content(), start, size));
+            }
             fixture.store.enableFileRanges();
             Payload payload = ((ReadResult.Found) readChunk(fixture, blob, offset)).payload();
             assertThat(payload.getLength()).isEqualTo(Limits.CHUNK_BYTES);
