@@ -61,6 +61,9 @@ final class RequestQueue {
     private static final long CONGESTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long CONGESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Congestion outlasts its cause by its own duration, up to this, or each gap in a surge would admit a storm. */
+    private static final long MAX_CONGESTION_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventExecutor loop;
     private final Policy policy;
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -68,6 +71,7 @@ final class RequestQueue {
     private final LoadShedder shedder = new LoadShedder(TARGET_DELAY_NANOS, SHEDDING_INTERVAL_NANOS);
     private final LoadShedder congestionDetector = new LoadShedder(CONGESTED_DELAY_NANOS, CONGESTED_INTERVAL_NANOS);
     private volatile long congestionEndNanos;
+    private long congestionStartNanos;
     private boolean isRoundOpen;
 
     RequestQueue(EventExecutor loop, Policy policy) {
@@ -145,7 +149,11 @@ final class RequestQueue {
     /** Returns whether to shed a request with this delay. */
     private boolean recordDelay(long delayNanos, long nowNanos) {
         if (congestionDetector.shouldShed(delayNanos, nowNanos)) {
-            congestionEndNanos = nowNanos + CONGESTED_INTERVAL_NANOS;
+            if (nowNanos - congestionEndNanos >= 0) {
+                congestionStartNanos = nowNanos;
+            }
+            congestionEndNanos = nowNanos
+                    + Math.clamp(nowNanos - congestionStartNanos, CONGESTED_INTERVAL_NANOS, MAX_CONGESTION_HOLD_NANOS);
         }
         return shedder.shouldShed(delayNanos, nowNanos);
     }
