@@ -41,4 +41,6 @@ promises. The rules that judge a record were mostly sound: given the new scenari
 - `minority_serves_through_wiped_gateway` first had 4 nodes, and cut off 2 with a member. Once a bare majority needed the marks of 3 of 4 nodes,
   the other side decided nothing for the whole partition: no node became `DOWN`, and 52 of its 114 unstamped writes failed in 90 s. No answer was
   wrong. That cost is [deliberate](ledger-high-water-marks.md). The scenario now has 5 nodes and the same assertions, and
-  `even_split_serves_reads_and_recovers` covers the split of 4.
+  `even_split_serves_reads_and_recovers` covers the split of 4. A review found that weaker, since nothing wiped a gateway on 4 nodes, so
+  `even_split_serves_through_wiped_gateway` does. Writes on that split stay impaired: `k = 2` would need all 4 nodes after a power loss, and a ledger that
+  loses one member and one node to it would then need recovery.

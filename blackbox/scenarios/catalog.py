@@ -38,6 +38,7 @@ SCENARIOS = {
         Scenario(copy_counts.counts_no_copy_of_lost_blobs, 6),
         Scenario(partitions.minority_serves_new_client_after_member_restart, 4, needs_firewall=True),
         Scenario(partitions.minority_serves_through_wiped_gateway, 5, needs_firewall=True),
+        Scenario(partitions.even_split_serves_through_wiped_gateway, 4, needs_firewall=True),
         Scenario(routine.retire_of_dead_node_needs_no_declaration, 4),
         Scenario(routine.restart_of_all_processes_needs_no_operator, 4),
         Scenario(routine.restart_needs_no_operator, 4),

@@ -96,6 +96,14 @@ def minority_serves_new_client_after_member_restart(injector):
 
 
 def minority_serves_through_wiped_gateway(injector):
+    _wipe_gateway_in_minority(injector, can_majority_decide=True)
+
+
+def even_split_serves_through_wiped_gateway(injector):
+    _wipe_gateway_in_minority(injector, can_majority_decide=False)
+
+
+def _wipe_gateway_in_minority(injector, can_majority_decide):
     """The whole side restarts, so its ledger member has no map to give to the gateway."""
     cluster, partition = injector.cluster, Partition(injector)
     blobs = partition.save_replicated_blobs(MIXED_SIZES)
@@ -104,7 +112,8 @@ def minority_serves_through_wiped_gateway(injector):
     side_names = [member_name, holder_name, gateway_name]
     with injector.record_fault("wipe_in_minority", side_names, faulty_copy_count=1):
         with injector.isolate_minority(side_names):
-            injector.wait_for_health(side_names[1:], "DOWN", "FAILED")
+            if can_majority_decide:
+                injector.wait_for_health(side_names[1:], "DOWN", "FAILED")
             cluster.kill_processes(side_names)
             restart_on_directory(cluster, gateway_name, create_empty_directory(cluster))
             cluster.start_processes([member_name, holder_name])

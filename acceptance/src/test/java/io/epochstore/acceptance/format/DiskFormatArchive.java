@@ -1,6 +1,7 @@
 package io.epochstore.acceptance.format;
 
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -28,8 +29,9 @@ final class DiskFormatArchive {
     }
 
     static FileSystem createArchive() throws IOException {
-        Files.deleteIfExists(FILE);
-        return FileSystems.newFileSystem(FILE, Map.of("create", true));
+        Path file = Path.of("target", "disk-format-%d.zip".formatted(ProcessVersion.CURRENT.maxVersion()));
+        Files.deleteIfExists(file);
+        return FileSystems.newFileSystem(file, Map.of("create", true));
     }
 
     static void extractArchive(Path outputDirectory) throws IOException {

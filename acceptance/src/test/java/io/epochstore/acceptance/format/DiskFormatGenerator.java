@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Writes the {@link DiskFormatArchive} with a real cluster. It runs only if it is named:
+ * Writes a {@link DiskFormatArchive} of this version to {@code target}, for a release to pin. It runs only if it is named:
  *
  * <pre>bin/test -pl acceptance -am -Dtest=DiskFormatGenerator</pre>
  */
