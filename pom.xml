@@ -10,7 +10,7 @@
 
   <modules>
     <module>core</module>
-    <module>testkit</module>
+    <module>testing/testkit</module>
     <module>net</module>
     <module>store</module>
     <module>client</module>
@@ -24,8 +24,8 @@
     <module>bench</module>
     <module>cli</module>
     <module>example</module>
-    <module>simulator</module>
-    <module>acceptance</module>
+    <module>testing/simulator</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>

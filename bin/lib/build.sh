@@ -23,7 +23,7 @@ install_missing_packages() {
 
 # Prints the files that the program is built from, each with the find(1) format $1.
 list_source_files() {
-  (cd "$root_directory" && find pom.xml .mvn conf ./*/pom.xml ./*/src/main -type f -printf "$1")
+  (cd "$root_directory" && find pom.xml .mvn conf ./*/pom.xml testing/*/pom.xml ./*/src/main -type f -printf "$1")
 }
 
 # Sets lib_directory to the jars of the present sources, and builds them if needed. Each version of the sources has its

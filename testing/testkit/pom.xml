@@ -5,6 +5,7 @@
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>epochstore-testkit</artifactId>
   <description>Simulated time, network and disk for deterministic tests, and the check for buffer leaks.</description>

@@ -71,7 +71,7 @@ class FormatLayoutTest {
                         "A released version must not change: mark an addition with @Since and a new version. Copy %s only"
                                 + " for an unreleased version, or if nothing but names has changed",
                         actualFile)
-                .hasSameTextualContentAs(Commands.CHECKOUT.resolve("acceptance/src/test/resources", fileName));
+                .hasSameTextualContentAs(Commands.CHECKOUT.resolve("testing/acceptance/src/test/resources", fileName));
     }
 
     /** Returns the name of {@code type}, and adds a line for it and for each type that it contains. */

@@ -5,6 +5,7 @@
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>epochstore-simulator</artifactId>
   <description>Runs a whole cluster of production code on one thread from a seed.</description>

@@ -11,7 +11,7 @@ from blackbox.events import NO_RESPONSE, NOT_FOUND, OK, WRONG_CONTENT, Event, Ev
 from blackbox.local.faults import FAULTS_BY_NAME
 from blackbox.scenarios.catalog import SCENARIOS
 
-DOCUMENT_PATH = pathlib.Path(__file__).parents[2] / "docs" / "black-box-check.md"
+DOCUMENT_PATH = pathlib.Path(__file__).parents[3] / "docs" / "black-box-check.md"
 UNAVAILABLE = "UNAVAILABLE"
 
 

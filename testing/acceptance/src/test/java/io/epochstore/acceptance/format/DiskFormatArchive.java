@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** The archive of data directories that pins version 1 of the disk formats. */
 final class DiskFormatArchive {
-    static final Path FILE = Commands.CHECKOUT.resolve("acceptance/src/test/resources/disk-format-1.zip");
+    static final Path FILE = Commands.CHECKOUT.resolve("testing/acceptance/src/test/resources/disk-format-1.zip");
     static final String NODE_NAME = "node-1";
     static final String MEMBER_NAME = "ledger-1";
 

@@ -54,7 +54,7 @@ record SourcePatch(String className, String original, String replacement) {
     /** Continues from the result of an earlier patch of the same class, if {@code outputDirectory} has one. */
     private Path writeSource(Path outputDirectory) throws IOException {
         Path source = Path.of(
-                "..",
+                "../..",
                 className.substring(0, className.indexOf('.')),
                 "src/main/java",
                 toPath(ROOT_PACKAGE + className) + ".java");

@@ -5,6 +5,7 @@
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>epochstore-acceptance</artifactId>
   <description>Tests on clusters of real processes.</description>

@@ -50,7 +50,7 @@ def run_suite(patterns, installation, job_count, timeout_seconds):
 
 
 def _install_checkout(directory):
-    command = [pathlib.Path(__file__).parents[1] / "bin" / "package", directory]
+    command = [pathlib.Path(__file__).parents[2] / "bin" / "package", directory]
     with tarfile.open(subprocess.check_output(command, text=True).strip()) as archive:
         archive.extractall(directory / "installation")
     return next((directory / "installation").iterdir())

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Writes a {@link DiskFormatArchive} of this version to {@code target}, for a release to pin. It runs only if it is named:
  *
- * <pre>bin/test -pl acceptance -am -Dtest=DiskFormatGenerator</pre>
+ * <pre>bin/test -pl testing/acceptance -am -Dtest=DiskFormatGenerator</pre>
  */
 class DiskFormatGenerator {
     /** Beyond the 4,096 entries that the state holds, so that the first are only in a history file. */
