@@ -37,6 +37,7 @@ import io.epochstore.node.replica.ExistenceHandler;
 import io.epochstore.node.replica.ReadHandler;
 import io.epochstore.node.replica.RetryMeter;
 import io.epochstore.node.replica.TrafficMeter;
+import io.epochstore.node.replica.UploadPacer;
 import io.epochstore.node.replica.UploadRegistry;
 import io.epochstore.node.replica.WriteAcknowledger;
 import io.epochstore.node.replica.WriteForwarder;
@@ -72,6 +73,7 @@ public final class StorageNode implements RequestHandler {
     private final LeaseKeeper lease;
     private final MapAnnouncer mapAnnouncer;
 
+    private final UploadPacer uploadPacer;
     private final UploadRegistry uploads;
     private final ControlHandler controlHandler;
     private final ReadHandler readHandler;
@@ -102,7 +104,8 @@ public final class StorageNode implements RequestHandler {
         heartbeats = new HeartbeatSender(context, directory, mapWatcher, majorityCheck, new HeartbeatSource());
         view.addListener(map -> heartbeats.sendSoon());
 
-        uploads = new UploadRegistry(context);
+        uploadPacer = new UploadPacer(loop);
+        uploads = new UploadRegistry(context, uploadPacer);
         sync = new SyncService(context, uploads::isReceiving, heartbeats::sendSoon);
         var retirement = new Retirement(context, sync, config.profile().endpoint(), this::stopNode);
         registrar = new Registrar(context, config, directory, majorityCheck, retirement::startHandover, this::stopNode);
@@ -111,7 +114,10 @@ public final class StorageNode implements RequestHandler {
         readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
         existenceHandler = new ExistenceHandler(context, lease);
         retryMeter = new RetryMeter(loop);
-        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, writeMeter, sync::recordClientLatency);
+        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, writeMeter, latencyNanos -> {
+            sync.recordClientLatency(latencyNanos);
+            uploadPacer.recordWriteLatency(latencyNanos);
+        });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);
     }
@@ -125,6 +131,7 @@ public final class StorageNode implements RequestHandler {
         lease.start();
         mapAnnouncer.start();
         existenceHandler.start();
+        uploadPacer.start();
         uploads.start();
         sync.start();
         context.loop().scheduleRepeating(LATENCY_WINDOW_NANOS, () -> {

@@ -54,14 +54,16 @@ public final class UploadRegistry {
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
     private final MemoryAccount openUploadAccount = budget.openAccount(Priority.INTERACTIVE);
+    private final UploadPacer pacer;
     private final EarlyChunks earlyChunks;
     private final ExpectedBlobs expectedBlobs;
 
     /** When any upload last got a grant or wrote a chunk. */
     private long lastProgressNanos;
 
-    public UploadRegistry(NodeContext context) {
+    public UploadRegistry(NodeContext context, UploadPacer pacer) {
         this.context = context;
+        this.pacer = pacer;
         this.earlyChunks = new EarlyChunks(context);
         this.expectedBlobs = new ExpectedBlobs(context.loop());
     }
@@ -138,8 +140,10 @@ public final class UploadRegistry {
             if (result == WriteResult.OK) {
                 lastProgressNanos = context.loop().readNanos();
                 entry.lastActivityNanos = lastProgressNanos;
-                entry.grant.advanceWindow();
-                responder.accept(entry.grant.getWindow());
+                pacer.paceChunk(() -> {
+                    entry.grant.advanceWindow();
+                    responder.accept(entry.grant.getWindow());
+                });
             } else {
                 removeEntry(chunk.uploadId(), entry);
                 responder.accept(describeFailure(context.view(), result));
