@@ -7,6 +7,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StagedUpload {
     private static final long OPEN_TIMEOUT_NANOS = BlobRequest.OpenUpload.MAX_WAIT_NANOS + TimeUnit.SECONDS.toNanos(1);
+
+    private static final long PROGRESS_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A chunk's timeout allows for the client's other chunks as if its link had 10 MB/s. */
     private static final long LINK_NANOS_PER_BYTE = 100;
@@ -42,6 +45,7 @@ final class StagedUpload {
     private TransferQueue.@Nullable Permit clientPermit;
 
     private @Nullable ChunkPipeline pipeline;
+    private EventLoop.Timer progressTimer = () -> {};
     private long highestStagedOffset;
     private int failedWindowCount;
     private long lastProgressNanos;
@@ -151,11 +155,16 @@ final class StagedUpload {
         sequence.endUploadAttempt(error, hasNodeFailed);
     }
 
-    private void stopAttempt() {
+    private void stopPipeline() {
         if (pipeline != null) {
+            progressTimer.cancel();
             pipeline.cancel();
             pipeline = null;
         }
+    }
+
+    private void stopAttempt() {
+        stopPipeline();
         TransferQueue.Permit permit = clientPermit;
         clientPermit = null;
         if (permit != null) {
@@ -173,6 +182,7 @@ final class StagedUpload {
         private final ChunkPipeline chunks = new ChunkPipeline(
                 context, source, null, this, context.readAhead.createBudget(), Limits.UPLOAD_WINDOW_CHUNKS);
         private long nextOffset;
+        private int unansweredChunkCount;
         private boolean hasNodeFailed;
 
         Window(long startOffset) {
@@ -181,8 +191,9 @@ final class StagedUpload {
 
         void sendChunks(long grantedOffset) {
             pipeline = chunks;
+            scheduleProgressCheck();
             chunks.start(nextOffset, Math.min(grantedOffset, source.getSize()), error -> {
-                pipeline = null;
+                stopPipeline();
                 if (error == null) {
                     continueAt(nextOffset);
                 } else {
@@ -199,8 +210,10 @@ final class StagedUpload {
             int length = content.getLength();
             long timeoutNanos = computeTimeoutNanos(length);
             nextOffset += length;
+            unansweredChunkCount++;
             context.unansweredUploadBytes += length;
             sequence.sendUploadRequest(chunk, timeoutNanos, response -> {
+                unansweredChunkCount--;
                 context.unansweredUploadBytes -= length;
                 if (response instanceof Response.UploadWindow(long stagedOffset, long grantedOffset)) {
                     recordProgress(stagedOffset);
@@ -211,6 +224,26 @@ final class StagedUpload {
                     callback.accept(convertToError(response));
                 }
             });
+        }
+
+        /** At a slow node, granted chunks can wait behind those of other clients for longer than the write's timeout. */
+        private void scheduleProgressCheck() {
+            progressTimer = context.loop.schedule(PROGRESS_CHECK_INTERVAL_NANOS, () -> {
+                scheduleProgressCheck();
+                if (unansweredChunkCount > 0
+                        && context.loop.readNanos() - lastProgressNanos >= PROGRESS_CHECK_INTERVAL_NANOS) {
+                    sequence.sendUploadRequest(
+                            new BlobRequest.CheckUploadProgress(openRequest.digest()),
+                            OPEN_TIMEOUT_NANOS,
+                            this::handleProgressCheck);
+                }
+            });
+        }
+
+        private void handleProgressCheck(Response response) {
+            if (response instanceof Response.Done) {
+                recordProgress(highestStagedOffset);
+            }
         }
 
         /** Allows for the chunks that the node, or the client's link, must take first. */

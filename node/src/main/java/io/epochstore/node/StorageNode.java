@@ -156,6 +156,7 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);
             case BlobRequest.OpenUpload open -> writeHandler.handleOpenUpload(open, responder);
+            case BlobRequest.CheckUploadProgress _ -> responder.accept(uploads.checkProgress());
             case BlobRequest.AbortUpload abort -> {
                 uploads.abortUpload(abort.uploadId());
                 responder.accept(Response.DONE);

@@ -174,6 +174,22 @@ class UploadFlowControlTest extends NodeTestBase {
         assertThat(results).hasSize(100).hasOnlyElementsOfType(PutResult.Saved.class);
     }
 
+    @Test
+    void uploadOutlastsItsTimeoutWhileTheNodesWriteTheChunksOfOthers() {
+        long endNanos = scheduler.readNanos() + Duration.ofSeconds(12).toNanos();
+        isChunkDropped = chunk -> chunk.digest().equals(BLOB_DIGEST) && scheduler.readNanos() < endNanos;
+        byte[] otherChunk = new byte[Limits.CHUNK_BYTES];
+
+        createClient(false).put(BLOB_DIGEST, BLOB, results::add);
+        for (long index = 0; index < 12; index++) {
+            sendRequest(0, new StageChunk(1, DIGEST, 20L * otherChunk.length, index * otherChunk.length, otherChunk));
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+        waitUntil(() -> !results.isEmpty());
+
+        assertThat(results).hasOnlyElementsOfType(PutResult.Saved.class);
+    }
+
     private ProtocolClient createClient(boolean forwardsWrites) {
         SimulatedLoop loop = scheduler.createLoop();
         var endpoint = new Endpoint("uploader-" + ++clientCount, "uploader", clientCount);

@@ -147,4 +147,11 @@ public sealed interface BlobRequest extends Request {
     /** Deletes what an upload has staged. Answered by {@link Response.Done}. */
     @Tag(9)
     record AbortUpload(long uploadId, Digest digest) implements Write {}
+
+    /**
+     * Asks whether an upload's unanswered chunks wait in a queue that moves. Answered by {@link Response.Done} if the node has
+     * lately written a chunk of any upload, and otherwise fails with {@code UNAVAILABLE}.
+     */
+    @Tag(8)
+    record CheckUploadProgress(Digest digest) implements Write {}
 }

@@ -61,9 +61,12 @@ public final class UploadRegistry {
     /** When any upload last got a grant or wrote a chunk. */
     private long lastProgressNanos;
 
+    private long lastWriteNanos;
+
     public UploadRegistry(NodeContext context, UploadPacer pacer) {
         this.context = context;
         this.pacer = pacer;
+        lastWriteNanos = context.loop().readNanos() - STALL_TIMEOUT_NANOS;
         this.earlyChunks = new EarlyChunks(context);
         this.expectedBlobs = new ExpectedBlobs(context.loop());
     }
@@ -139,6 +142,7 @@ public final class UploadRegistry {
         entry.upload.addChunk(chunk.offset(), chunk.payload(), result -> {
             if (result == WriteResult.OK) {
                 lastProgressNanos = context.loop().readNanos();
+                lastWriteNanos = lastProgressNanos;
                 entry.lastActivityNanos = lastProgressNanos;
                 pacer.paceChunk(() -> {
                     entry.grant.advanceWindow();
@@ -152,6 +156,12 @@ public final class UploadRegistry {
         earlyChunks
                 .removeChunks(chunk.uploadId(), entry.upload.getNextOffset())
                 .forEach(successor -> stageChunk(successor.chunk(), successor.responder()));
+    }
+
+    public Response checkProgress() {
+        return context.loop().readNanos() - lastWriteNanos < STALL_TIMEOUT_NANOS / 2
+                ? Response.DONE
+                : createStallFailure();
     }
 
     /** Hands over the upload, if it is completely staged. */
@@ -215,7 +225,11 @@ public final class UploadRegistry {
                 entry,
                 context.loop().readNanos() - lastProgressNanos < STALL_TIMEOUT_NANOS
                         ? entry.grant.getWindow()
-                        : context.view().createFailure(ErrorCode.UNAVAILABLE, "no upload of the node makes progress"));
+                        : createStallFailure());
+    }
+
+    private Failure createStallFailure() {
+        return context.view().createFailure(ErrorCode.UNAVAILABLE, "no upload of the node makes progress");
     }
 
     private void answerOpen(Entry entry, Response response) {
