@@ -294,7 +294,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (account == null) {
             return;
         }
-        updateAccount(account, backlog.getByteCount() + writer.getUnsentBytes());
+        if (!tryUpdateAccount(account)) {
+            abort();
+            return;
+        }
         channel.config().setAutoRead(backlog.permitsReading() && !(isBodyPaused && isBodyPending));
         if (writer.isBlocked()) {
             return;
@@ -308,13 +311,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static void updateAccount(MemoryAccount memory, long heldBytes) {
-        long addedBytes = heldBytes - memory.getUsedBytes();
-        if (addedBytes > 0) {
-            memory.charge(addedBytes);
-        } else if (addedBytes < 0) {
-            memory.release(-addedBytes);
+    /** Returns false if a long backlog exceeds its share. Its messages cost far more than the bytes that the client sent. */
+    private boolean tryUpdateAccount(MemoryAccount memory) {
+        long addedBytes = backlog.getByteCount() + writer.getUnsentBytes() - memory.getUsedBytes();
+        if (addedBytes == 0) {
+            return true;
         }
+        memory.setPriority(backlog.isLong() ? Priority.SLOW : Priority.INTERACTIVE);
+        if (addedBytes < 0) {
+            memory.release(-addedBytes);
+        } else if (backlog.isLong()) {
+            return memory.tryReserve(addedBytes);
+        } else {
+            memory.charge(addedBytes);
+        }
+        return true;
     }
 
     private boolean isOnTargetLoop() {

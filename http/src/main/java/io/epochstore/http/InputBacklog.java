@@ -12,11 +12,18 @@ final class InputBacklog {
     /** Charged for every message, since one read can hold thousands of pipelined requests. */
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
+    private static final int MAX_SHORT_MESSAGE_COUNT = 64;
+
     private final Deque<HttpObject> messages = new ArrayDeque<>(2);
     private long byteCount;
 
     boolean isEmpty() {
         return messages.isEmpty();
+    }
+
+    /** Whether the client sends many pipelined requests, or a body in tiny chunks. */
+    boolean isLong() {
+        return messages.size() > MAX_SHORT_MESSAGE_COUNT;
     }
 
     long getByteCount() {

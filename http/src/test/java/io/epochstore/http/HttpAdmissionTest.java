@@ -28,7 +28,7 @@ class HttpAdmissionTest {
 
     private final NettyEventLoop requestLoop = new NettyEventLoop("request", Throwable::printStackTrace);
     private final NettyEventLoop bulkLoop = new NettyEventLoop("bulk", Throwable::printStackTrace);
-    private final MemoryBudget budget = new MemoryBudget(MEMORY_BYTES);
+    private MemoryBudget budget = new MemoryBudget(MEMORY_BYTES);
     private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
     private final List<RawConnection> connections = new ArrayList<>();
     private HttpServer server;
@@ -114,6 +114,27 @@ class HttpAdmissionTest {
             Thread.sleep(50);
         }
         assertThat(stalled.readUntilClosed().length).isLessThan(responseBytes);
+    }
+
+    @Test
+    void closesConnectionsWhosePipelinedRequestsExceedTheirShare() throws Exception {
+        budget = new MemoryBudget(4 << 20);
+        startServer(100);
+        List<HttpExchange> exchanges = new ArrayList<>();
+        RawConnection other = connect();
+        for (int index = 0; index < 20; index++) {
+            RawConnection connection = connect().sendText("GET /hold HTTP/1.1\n\n");
+            exchanges.add(heldExchanges.take());
+            connection.sendText("GET / HTTP/1.1\n\n".repeat(250));
+            assertThat(getPath(other, "/small").status()).isEqualTo(200);
+        }
+
+        exchanges.forEach(exchange -> exchange.sendEmpty(OK));
+        RawConnection firstPipeline = connections.get(1);
+        assertThat(firstPipeline.readReply().status()).isEqualTo(200);
+        for (int index = 0; index < 250; index++) {
+            assertThat(firstPipeline.readReply().status()).isEqualTo(404);
+        }
     }
 
     @Test
