@@ -79,4 +79,4 @@ got separators; and the state's label moved to a second line, where it no longer
 The first attempt used `bench micro mix` at a load average of 75 to 89, and was stopped after two pairs: 172 and 294 µs of
 server CPU per operation without TLS, and 87 and 81 µs with it, at rates from 6,000 to 45,000 a second. The noise was larger
 than the effect, probably because the shared disk set the rate and so the size of each batch. Reads alone do not wait for
-the disk; [their figures](../docs/security.md#what-tls-costs) have the expected sign in all three pairs.
+the disk; their figures (17.0, 20.1 and 19.5 µs a read without TLS; 19.6, 29.2 and 38.9 with it) have the expected sign in all three pairs.
