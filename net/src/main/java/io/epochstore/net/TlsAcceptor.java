@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,7 +12,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -33,17 +36,22 @@ public final class TlsAcceptor implements AutoCloseable {
     /** Bounds memory. A handshake mostly waits for its client, so a low limit would leave the thread idle. */
     private static final int MAX_HANDSHAKE_COUNT = 4096;
 
-    /** A handshake that takes longer continues without its slot, so that silent clients cannot occupy them all. */
-    static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** When others wait for its slot, a handshake that has taken this long is closed. */
+    static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** The connections that may be unfinished, for each slot. */
+    static final int CONNECTIONS_PER_SLOT = 4;
 
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
-    private static final int MAX_CLIENT_HELLO_BYTES = 32 << 10;
+    private static final int MAX_EARLY_BYTES = 8 << 10;
+    private static final int RECORD_HEADER_BYTES = 5;
+    private static final int HANDSHAKE_RECORD_TYPE = 22;
 
     /** Between two batches the thread reads its sockets, and so completes handshakes and notices closed connections. */
     private static final int BATCH_SIZE = 16;
 
     private static final long FULL_RETRY_MILLIS = 5;
-    private static final long OVERLOADED_INTERVAL_MILLIS = 20;
+    private static final long OVERLOADED_INTERVAL_MILLIS = 100;
 
     private final EventLoop thread;
     private final Supplier<SslContext> contextSupplier;
@@ -51,13 +59,15 @@ public final class TlsAcceptor implements AutoCloseable {
     private final int maxHandshakeCount;
     private final HandshakeQueue<PendingConnection> queue = new HandshakeQueue<>();
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
+    private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
+    private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
     private boolean isBatchScheduled;
 
     /**
      * Creates an acceptor. Both suppliers are called on its thread.
      *
      * @param contextSupplier asked for each connection, since certificates are reloaded
-     * @param isOverloaded while true, only 50 handshakes a second are started
+     * @param isOverloaded while true, only 10 handshakes a second are started
      */
     public TlsAcceptor(String threadName, Supplier<SslContext> contextSupplier, BooleanSupplier isOverloaded) {
         this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT);
@@ -116,8 +126,9 @@ public final class TlsAcceptor implements AutoCloseable {
             return;
         }
         long nowNanos = System.nanoTime();
-        while (!slotHolders.isEmpty() && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
-            slotHolders.removeFirst();
+        if (slotHolders.size() == maxHandshakeCount
+                && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
+            slotHolders.getFirst().evict();
         }
         boolean isThrottled = isOverloaded.getAsBoolean();
         int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
@@ -131,15 +142,29 @@ public final class TlsAcceptor implements AutoCloseable {
         }
     }
 
-    /** A connection until its handshake ends. During the handshake it is the last handler, and takes the errors. */
+    /** Past the limit a host loses its own oldest connection, so its flood closes those of no other host. */
+    private void addUnfinished(PendingConnection connection) {
+        SequencedSet<PendingConnection> ofSameAddress =
+                unfinishedByAddress.computeIfAbsent(connection.address, _ -> new LinkedHashSet<>());
+        ofSameAddress.add(connection);
+        unfinished.add(connection);
+        if (unfinished.size() > CONNECTIONS_PER_SLOT * maxHandshakeCount) {
+            (ofSameAddress.size() > 1 ? ofSameAddress : unfinished).getFirst().evict();
+        }
+    }
+
+    /** A connection until its handshake ends. It is the last handler: it takes the input before the handshake, and all errors. */
     private final class PendingConnection extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final InetAddress address;
         private final Consumer<Channel> onEstablished;
-        private final InputHolder clientHello = new InputHolder(this::handleEarlyInput);
+
+        /** A copy, since a client that sends single bytes would pin a receive buffer for each. */
+        private final ByteBuf earlyInput = Unpooled.buffer(0, MAX_EARLY_BYTES);
+
         private final Future<?> timer;
         private final boolean isHalfClosureAllowed;
-        private int earlyByteCount;
+
         private long startNanos;
 
         PendingConnection(Channel channel, InetAddress address, Consumer<Channel> onEstablished) {
@@ -154,13 +179,19 @@ public final class TlsAcceptor implements AutoCloseable {
         void awaitClientHello() {
             // A client that gives up must leave the queue.
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-            channel.pipeline().addLast(clientHello);
+            channel.pipeline().addLast(this);
             channel.closeFuture().addListener(_ -> {
                 // An established connection may close on another thread, and has nothing left here.
                 if (thread.inEventLoop()) {
                     releaseResources();
                 }
             });
+            addUnfinished(this);
+        }
+
+        void evict() {
+            releaseResources();
+            channel.close();
         }
 
         void startHandshake(long nowNanos) {
@@ -168,7 +199,7 @@ public final class TlsAcceptor implements AutoCloseable {
             slotHolders.add(this);
             SslHandler sslHandler = contextSupplier.get().newHandler(channel.alloc());
             sslHandler.setHandshakeTimeoutMillis(0);
-            channel.pipeline().addLast(sslHandler, this);
+            channel.pipeline().addBefore(channel.pipeline().context(this).name(), null, sslHandler);
             sslHandler.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
                     releaseResources();
@@ -177,7 +208,10 @@ public final class TlsAcceptor implements AutoCloseable {
                     onEstablished.accept(channel);
                 }
             });
-            clientHello.replayInput();
+            ByteBuf clientHello =
+                    channel.alloc().directBuffer(earlyInput.readableBytes()).writeBytes(earlyInput);
+            earlyInput.clear().capacity(0);
+            channel.pipeline().fireChannelRead(clientHello).fireChannelReadComplete();
         }
 
         @Override
@@ -186,11 +220,19 @@ public final class TlsAcceptor implements AutoCloseable {
             context.close();
         }
 
-        private void handleEarlyInput(ByteBuf bytes) {
-            earlyByteCount += bytes.readableBytes();
-            if (earlyByteCount > MAX_CLIENT_HELLO_BYTES) {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            boolean isTooLarge = bytes.readableBytes() > earlyInput.maxWritableBytes();
+            if (!isTooLarge) {
+                earlyInput.writeBytes(bytes);
+            }
+            bytes.release();
+            int recordBytes = earlyInput.readableBytes() - RECORD_HEADER_BYTES;
+            if (isTooLarge || earlyInput.getByte(0) != HANDSHAKE_RECORD_TYPE) {
                 channel.close();
-            } else {
+            } else if (recordBytes >= 0
+                    && recordBytes >= earlyInput.getUnsignedShort(RECORD_HEADER_BYTES - Short.BYTES)) {
                 queue.addConnection(address, this, System.nanoTime());
                 scheduleBatch(0);
             }
@@ -200,6 +242,11 @@ public final class TlsAcceptor implements AutoCloseable {
             timer.cancel(false);
             queue.removeConnection(address, this);
             slotHolders.remove(this);
+            unfinished.remove(this);
+            unfinishedByAddress.computeIfPresent(address, (_, connections) -> {
+                connections.remove(this);
+                return connections.isEmpty() ? null : connections;
+            });
         }
     }
 }

@@ -34,6 +34,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("tls")
 class TlsAcceptorTest {
     private static final int MAX_HANDSHAKE_COUNT = 20;
+
+    /** A complete record with only the header of a ClientHello. */
+    private static final byte[] INCOMPLETE_CLIENT_HELLO = HexFormat.of().parseHex("1603010004" + "01000100");
+
     private static final Request PEER_REQUEST = new LedgerRequest.ProbeMajority(0);
 
     private final RpcFixture fixture = new RpcFixture();
@@ -138,13 +143,31 @@ class TlsAcceptorTest {
             resources
                     .addResource(new Socket(InetAddress.ofLiteral(HOST), port))
                     .getOutputStream()
-                    .write(0x16);
+                    .write(INCOMPLETE_CLIENT_HELLO);
         }
         waitUntil(() -> startedCount.get() == MAX_HANDSHAKE_COUNT);
 
         connectTls(port);
 
         assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(TlsAcceptor.SLOT_TIMEOUT_NANOS);
+    }
+
+    @Test
+    void startsNoHandshakeForAnIncompleteRecordAndLimitsSuchConnections() throws Exception {
+        int port = startAcceptor();
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index < TlsAcceptor.CONNECTIONS_PER_SLOT * MAX_HANDSHAKE_COUNT; index++) {
+            sockets.add(resources.addResource(new Socket(InetAddress.ofLiteral(HOST), port)));
+            sockets.getLast()
+                    .getOutputStream()
+                    .write(INCOMPLETE_CLIENT_HELLO, 0, index % INCOMPLETE_CLIENT_HELLO.length);
+        }
+
+        connectTls(port);
+
+        assertThat(startedCount).hasValue(1);
+        sockets.getFirst().setSoTimeout(1000);
+        assertThat(sockets.getFirst().getInputStream().read()).isNegative();
     }
 
     @Test

@@ -59,6 +59,9 @@ public final class ConnectionAdmission {
     private int requestCount;
     private boolean isClosed;
 
+    /** False in the loop iteration of the first request. A backlog that is read at once seems to have no age. */
+    private boolean isAgeKnown;
+
     // The request whose header was offered last.
     private RequestClass requestClass = RequestClass.QUERY;
     private int requestBytes;
@@ -88,6 +91,9 @@ public final class ConnectionAdmission {
      */
     public Verdict offerHeader(
             long requestId, RequestClass offeredClass, int bodyBytes, long timing, long loopDelayNanos, long nowNanos) {
+        if (!clientTiming.hasSample()) {
+            loop.execute(() -> isAgeKnown = true);
+        }
         long sendNanos = nowNanos - clientTiming.estimateAgeNanos(timing, nowNanos);
         requestClass = offeredClass;
         requestBytes = REQUEST_OVERHEAD_BYTES + bodyBytes;
@@ -173,7 +179,7 @@ public final class ConnectionAdmission {
     private boolean tryExempt(long sendNanos, long nowNanos) {
         if (requestClass == RequestClass.CONTROL
                 || requestClass == RequestClass.TRANSFER
-                || nowNanos - sendNanos <= ServerAdmission.TARGET_DELAY_NANOS) {
+                || (isAgeKnown && nowNanos - sendNanos <= ServerAdmission.TARGET_DELAY_NANOS)) {
             return true;
         }
         boolean isQuiet = sendNanos - lastExemptSendNanos >= QUIET_INTERVAL_NANOS;

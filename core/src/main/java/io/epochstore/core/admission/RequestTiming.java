@@ -30,6 +30,10 @@ public final class RequestTiming {
         return (timing & Integer.MAX_VALUE) * NANOS_PER_MILLI;
     }
 
+    boolean hasSample() {
+        return hasSample;
+    }
+
     /** Returns a lower bound of the time since the client sent the request. */
     long estimateAgeNanos(long timing, long nowNanos) {
         int offsetMillis = toMillis(nowNanos) - (int) (timing >> Integer.SIZE);

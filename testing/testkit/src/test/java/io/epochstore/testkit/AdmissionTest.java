@@ -89,10 +89,12 @@ class AdmissionTest {
         Transport busyClient = connectClient();
         Transport quietClient = connectClient();
         List<Response> lateResponses = List.of();
+        List<Response> newcomerResponses = List.of();
         List<List<Response>> exemptResponses = new ArrayList<>();
         for (int iteration = 0; iteration < 4; iteration++) {
             serverLoop.pause();
             lateResponses = sendRequests(busyClient, SMALL_READ, 50, TIMEOUT);
+            newcomerResponses = sendRequests(createClient(), SMALL_READ, 50, TIMEOUT);
             exemptResponses.add(sendRequests(quietClient, SMALL_READ, 1, TIMEOUT));
             CONTROL_REQUESTS.forEach(request -> exemptResponses.add(sendRequests(busyClient, request, 5, TIMEOUT)));
             scheduler.runFor(Duration.ofMillis(300));
@@ -103,6 +105,7 @@ class AdmissionTest {
         }
 
         assertThat(listErrorCodes(lateResponses)).hasSize(49).containsOnly(ErrorCode.OVERLOADED);
+        assertThat(listErrorCodes(newcomerResponses)).hasSize(49);
         assertThat(exemptResponses)
                 .allSatisfy(responses -> assertThat(responses).containsOnly(Response.DONE));
     }
