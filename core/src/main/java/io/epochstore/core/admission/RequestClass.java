@@ -38,6 +38,7 @@ public enum RequestClass {
                 BlobRequest.OpenUpload.class,
                 BlobRequest.StageChunk.class,
                 BlobRequest.AbortUpload.class,
+                BlobRequest.CheckUploadProgress.class,
                 SyncRequest.FetchBlobs.class);
     }
 
