@@ -56,6 +56,9 @@ waits for its client.
 Serving the newest only after 3 s of waiting failed for HTTP clients that give up after 0.4 s: the queue never looked late. An abandoned
 connection now counts as that evidence.
 
+A review found that a waiting connection pinned a receive buffer of 16 KiB for each byte that it sent, and that one byte started an engine. Early input
+is now copied, a handshake needs a complete record, and unfinished connections have a limit.
+
 ## Bulk sockets
 
 The hello names the lane, so the server can move a bulk connection to a socket thread before its first request. The thread reads only as far
