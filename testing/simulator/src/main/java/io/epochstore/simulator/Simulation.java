@@ -67,7 +67,7 @@ public final class Simulation {
     /** Lets the cluster converge. Then every saved blob must be readable, and a new one writable. */
     public void recoverAndAudit(BooleanSupplier isWorkloadIdle) {
         new Recovery(cluster, checkers, operator, true).awaitConvergence(isWorkloadIdle);
-        operator.fetchClusterView().ifPresent(view -> checkers.status().checkView(view, _ -> true));
+        operator.fetchClusterStatus().ifPresent(view -> checkers.status().checkView(view, _ -> true));
         Client client = new Client(cluster, checkers, "auditor");
         for (SavedBlob blob : checkers.savedBlobs().listRecoverable()) {
             client.getBlob(blob.getDigest(), result -> requireResult(GetResult.Found.class, result));

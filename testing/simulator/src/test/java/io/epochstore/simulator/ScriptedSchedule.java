@@ -315,7 +315,7 @@ final class ScriptedSchedule {
     /** First lets the current members sync, so that none reports a lag, and waits for the usage reports. */
     private void requireNoPartitionWithThreeCopies() {
         permitMessages((_, _, message) -> message instanceof SyncRequest, () -> false, Duration.ofSeconds(30));
-        var view = simulation.operator.fetchClusterView().orElseThrow();
+        var view = simulation.operator.fetchClusterStatus().orElseThrow();
         Invariant.TRUE_STATUS.require(view.redundancy().getLast().partitionCount() == 0, view.redundancy()::toString);
     }
 

@@ -59,7 +59,7 @@ public final class Operator {
     }
 
     /** Runs the simulation until the leader has answered. Empty if there is none. */
-    public Optional<ClusterStatus> fetchClusterView() {
+    public Optional<ClusterStatus> fetchClusterStatus() {
         return callLeader(LedgerAdmin::describeCluster);
     }
 

@@ -65,7 +65,7 @@ public final class Recovery {
             long oldEpoch = cluster.getMap().epoch();
             startMachines();
             submitRequests();
-            operator.fetchClusterView().ifPresent(this::followAdvice);
+            operator.fetchClusterStatus().ifPresent(this::followAdvice);
             environment.scheduler.runFor(POLL_INTERVAL);
             Optional<String> obstacle = convergence
                     .findObstacle()
@@ -158,7 +158,7 @@ public final class Recovery {
                 .map(node -> "%s:%s/%s%s"
                         .formatted(node.name(), node.state(), node.health(), isDestroyed(node) ? "/destroyed" : ""))
                 .toList();
-        List<String> checks = operator.fetchClusterView().stream()
+        List<String> checks = operator.fetchClusterStatus().stream()
                 .flatMap(view -> view.checks().stream())
                 .map(check -> check.code() + check.nodes())
                 .toList();

@@ -34,7 +34,7 @@ public final class StatusAudit {
         cluster.environment.scheduler.runFor(DETECTION_TIME);
         for (int index = 0; index < SAMPLE_COUNT; index++) {
             cluster.environment.scheduler.runFor(SAMPLE_INTERVAL);
-            operator.fetchClusterView().ifPresent(view -> {
+            operator.fetchClusterStatus().ifPresent(view -> {
                 checkers.status().checkView(view, isReachable);
                 Operator.listAdvice(view).forEach(advice -> checkAdvice(view, advice, isReachable));
             });
