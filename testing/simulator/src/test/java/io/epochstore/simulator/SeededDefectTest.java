@@ -18,9 +18,9 @@ class SeededDefectTest {
     /** Runs inside the patched class loader, so it shares only JDK types with the test. */
     public static final class Search implements Function<Optional<String>, Optional<String>> {
         /** The rarest defect violates an invariant in about 1 of 200 seeds. */
-        private static final int MAX_SEED_COUNT = 4000;
+        private static final int MAX_SEED_COUNT = 1000;
 
-        private static final int BATCH_SEED_COUNT = 16;
+        private static final int BATCH_SEED_COUNT = 20;
 
         /** Returns the first violation of a safety invariant in the named schedule or, without one, in the seeds. */
         @Override

@@ -17,7 +17,10 @@ import java.util.function.Predicate;
 public final class KnownHolders implements ClusterListener {
     private record Release(String nodeName, int partition) {}
 
+    private record Discard(StorageMachine machine, Digest digest) {}
+
     private final Cluster cluster;
+    private final Map<Discard, Long> discardNanos = new HashMap<>();
     private final Map<Release, Long> releaseNanos = new HashMap<>();
     private final Map<String, Long> faultNanos = new HashMap<>();
 
@@ -43,6 +46,15 @@ public final class KnownHolders implements ClusterListener {
         return releaseNanos.getOrDefault(
                         new Release(machine.getName(), cluster.getMap().getPartition(digest)), -1L)
                 >= startNanos;
+    }
+
+    boolean hasDiscardedSince(StorageMachine machine, Digest digest, long startNanos) {
+        return discardNanos.getOrDefault(new Discard(machine, digest), -1L) >= startNanos;
+    }
+
+    @Override
+    public void observeDiscard(StorageMachine machine, Digest digest) {
+        discardNanos.put(new Discard(machine, digest), cluster.environment.readNanos());
     }
 
     @Override

@@ -107,7 +107,9 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                 epoch,
                 receiveNanos,
                 knownHolders.hasReleasedSince(machine, digest, receiveNanos)
-                        || (isRepeat && machine.holdsCopy(digest)));
+                        || (isRepeat && machine.holdsCopy(digest))
+                        || (epoch < savedBlobs.getDeclarationEpoch(digest)
+                                && knownHolders.hasDiscardedSince(machine, digest, receiveNanos)));
     }
 
     private void checkHoldings(
@@ -143,9 +145,11 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         savedBlobs.recordAcknowledgment(machine, digest, epoch, receiveNanos);
     }
 
-    /** Unless it is overloaded, a node serves the copies that it holds in any state, also when it is cut off or not registered. */
+    /** Unless a fault has made its queue long, a node serves the copies that it holds in any state, also when it is cut off or not registered. */
     private void checkUnservedRead(StorageMachine machine, Request request, Response response, long receiveNanos) {
-        if (response instanceof Response.Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+        if (response instanceof Response.Failure failure
+                && failure.code() == ErrorCode.OVERLOADED
+                && !cluster.isUndisturbedSince(receiveNanos)) {
             return;
         }
         if (request instanceof BlobRequest.ReadInline || request instanceof BlobRequest.Read) {

@@ -95,7 +95,7 @@ public final class SavedBlobs implements ClusterListener {
     }
 
     /** Returns the epoch of the digest's last declaration of loss, or 0. */
-    long getDeclarationEpoch(Digest digest) {
+    public long getDeclarationEpoch(Digest digest) {
         return declarationEpochs.getOrDefault(digest, 0L);
     }
 

@@ -1,6 +1,8 @@
 package io.epochstore.simulator.cluster;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
+import io.epochstore.core.LogPosition;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.ReclaimPolicy;
@@ -176,7 +178,9 @@ public final class DataDirectory {
             // Even then the store may list the blob, by an older record that the torn one had replaced.
             boolean mayLookTorn =
                     damagedDigests.contains(digest) && damagedSequences.getOrDefault(digest, 0L) >= sequenceLimit;
-            if (hasCopy(digest) && !mayLookTorn) {
+            if (hasCopy(digest)
+                    && !(mayLookTorn
+                            && findIndexedSequence(opened, digest) < damagedSequences.getOrDefault(digest, 0L))) {
                 continue;
             }
             Invariant.DURABLE_COPY.require(
@@ -204,16 +208,22 @@ public final class DataDirectory {
         return opened;
     }
 
-    /** A declaration of loss can destroy an intact copy, if that is unreadable at the time. */
-    void recordDiscard(Digest digest) {
-        if (records.findIntactRecord(digest) != null) {
-            destructionNanos.put(digest, environment.readNanos());
-        }
-    }
-
     void closeStore() {
         closedDigests = new LinkedHashSet<>(listIndexedDigests());
         store = null;
+    }
+
+    /** Returns the sequence of the record that {@code opened} lists for the blob, or {@link Long#MAX_VALUE}. */
+    private long findIndexedSequence(BlobStore opened, Digest digest) {
+        int partition = cluster.getMap().getPartition(digest);
+        for (LogPage page = opened.readLog(partition, LogPosition.START, 1);
+                !page.entries().isEmpty();
+                page = opened.readLog(partition, page.lastPosition(), 1)) {
+            if (page.entries().getFirst().digest().equals(digest)) {
+                return page.lastPosition().sequence();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     private boolean isIndexed(Digest digest) {

@@ -47,7 +47,7 @@ record DeletionInterceptor(Cluster cluster, StorageMachine machine, BlobStore st
     private Consumer<Boolean> createDiscardObserver(Digest digest) {
         return isDiscarded -> {
             if (isDiscarded) {
-                machine.getDirectory().recordDiscard(digest);
+
                 cluster.environment.trace(() -> "%s discards %s".formatted(machine, digest));
                 cluster.notifyListeners(listener -> listener.observeDiscard(machine, digest));
             }

@@ -73,12 +73,13 @@ final class RecordInspector {
             int chunkIndex = environment.random.nextInt(RecordFormat.countChunks(size));
             int start = location.offset + (int) RecordFormat.getChunkPosition(chunkIndex);
             int byteIndex = environment.random.nextInt(
-                    MARKER_BYTES, RecordFormat.HEADER_BYTES + RecordFormat.getChunkLength(size, chunkIndex));
+                    RecordFormat.HEADER_BYTES + RecordFormat.getChunkLength(size, chunkIndex));
             disk.flipBit(
                     location.fileName, (long) (start + byteIndex) * Byte.SIZE + environment.random.nextInt(Byte.SIZE));
             if (byteIndex < RecordFormat.HEADER_BYTES) {
-                byte[] header = new byte[CHECKED_BYTES];
-                viewFile(location.fileName).get(start + MARKER_BYTES, header);
+                int skippedBytes = byteIndex < MARKER_BYTES ? 0 : MARKER_BYTES;
+                byte[] header = new byte[RecordFormat.HEADER_BYTES - skippedBytes];
+                viewFile(location.fileName).get(start + skippedBytes, header);
                 corruptHeaders.add(ByteBuffer.wrap(header));
             }
         }
@@ -112,9 +113,10 @@ final class RecordInspector {
             int length = RecordFormat.getChunkLength(content.length, chunkIndex);
             ByteBuffer expected = ByteBuffer.wrap(content, chunkIndex * Limits.CHUNK_BYTES, length);
             if (bytes.getInt(start) % 2 == 0
-                    || bytes.getLong(start + DIGEST_OFFSET) != digest.word0()
+                    || !bytes.slice(start + DIGEST_OFFSET, Digest.BYTE_COUNT).equals(ByteBuffer.wrap(digest.toBytes()))
                     || (!corruptHeaders.isEmpty()
-                            && corruptHeaders.contains(bytes.slice(start + MARKER_BYTES, CHECKED_BYTES)))
+                            && (corruptHeaders.contains(bytes.slice(start + MARKER_BYTES, CHECKED_BYTES))
+                                    || corruptHeaders.contains(bytes.slice(start, RecordFormat.HEADER_BYTES))))
                     || !bytes.slice(start + RecordFormat.HEADER_BYTES, length).equals(expected)) {
                 return false;
             }

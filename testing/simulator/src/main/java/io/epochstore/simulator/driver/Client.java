@@ -84,7 +84,10 @@ public final class Client {
                         Invariant.SAVED_ON_QUORUM.require(
                                 savedBlobs.isSavedInEpoch(digest, saved.epoch()),
                                 () -> "%s lacks two acknowledgments in its epoch".formatted(saved));
-                        checkIntactCopies(digest, startNanos);
+                        // A later declaration of loss may already have discarded the copies.
+                        if (saved.epoch() >= savedBlobs.getDeclarationEpoch(digest)) {
+                            checkIntactCopies(digest, startNanos);
+                        }
                     }
                     callback.accept(result);
                 }));
@@ -112,6 +115,7 @@ public final class Client {
 
     public void findMissing(List<Digest> digests, Evidence evidence) {
         long startNanos = environment.readNanos();
+        long startEpoch = client.getEpoch();
         startOperation("check", digests.getFirst(), () -> {
             Map<Digest, SavedBlob> savedAtStart = new HashMap<>();
             digests.forEach(digest -> savedAtStart.computeIfAbsent(digest, savedBlobs::findSaved));
@@ -122,6 +126,7 @@ public final class Client {
                     digests.stream()
                             .filter(digest -> evidence == Evidence.CONTENT
                                     && !checked.missing().contains(digest))
+                            .filter(digest -> startEpoch >= savedBlobs.getDeclarationEpoch(digest))
                             .forEach(digest -> checkIntactCopies(digest, startNanos));
                 }
             });
