@@ -83,10 +83,13 @@ class DashboardTest {
     }
 
     private void checkHostileTextStaysText() throws IOException {
+        fixture.runCli("credentials", "issue", "cluster/credentials", "--host=localhost", "--node=" + HOSTILE_NAME)
+                .assertSuccess();
         Process server = fixture.createCli(
                         "server",
                         "--config=cluster/config/node-1.conf",
                         "--data-dir=hostile",
+                        "--credentials=cluster/credentials/machines/localhost",
                         "--http-port=0",
                         "--rpc-port=0",
                         "--name=" + HOSTILE_NAME,
