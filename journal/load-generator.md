@@ -36,3 +36,16 @@ ops/s on 8.5 cores. It became the default, with ticks of 1 ms (batching.md).
 
 Those pauses later proved to be the tail: 5 ms a second and the backlog behind them are most of the 1% that the limit allows.
 Shenandoah replaced the parallel collector (churn-latency.md).
+
+## A generator that is behind
+
+The generator shed an operation only once it was 5 s late, which is also its timeout. Under a lasting overload it therefore started
+each operation at its deadline, and nearly every correct answer counted as `LATE`. The HTTP driver's queue for its 512 connections had
+the same fault, and each call that timed out there also closed a connection.
+
+| Option | Verdict |
+|---|---|
+| Always shed at 0.5 s | Not built. It changes verdicts: a cold generator can lag that much in the warm-up, which is checked but not timed |
+| Newest first, as in the Java client | Not built. It delays the oldest operations of a short backlog further, which also changes verdicts |
+| **Shed at 0.5 s from the first deadline that the lag causes to be missed, until the backlog ends** | Chosen (`LagLimiter`). A run without a failure behaves as before |
+

@@ -33,7 +33,8 @@ final class SurgeScenario {
     void runScenario() throws InterruptedException {
         requests.warmUp();
         // The first pass at a high concurrency still opens connections and compiles code.
-        double initialPeakRate = Math.max(measurePeakRate(), measurePeakRate());
+        double firstPassRate = measurePeakRate();
+        double initialPeakRate = Math.max(firstPassRate, measurePeakRate());
         int fallSecond = (1 + SURGE_WINDOW_COUNT) * windowSeconds;
         RunClock clock = RunClock.createStartingIn(0);
         Supplier<LoadSeries> load = requests.startLoad(
