@@ -1,5 +1,8 @@
 # The HTTP gateway
 
+[HTTP under overload](http-overload.md) has since replaced the memory budgets below, and added bulk loops, local reads and
+streamed uploads.
+
 ## Problem
 
 Any node must serve any blob over HTTP, from 0 bytes to 64 GiB, in a heap of a few hundred MiB, without slowing the replica in

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The headers of a response, and their encoding. Netty's header map and encoder cost more than a small GET's other work. */
+/** The headers of a response, and their encoding. */
 final class ResponseHead {
     private record Header(String name, String value) {}
 
