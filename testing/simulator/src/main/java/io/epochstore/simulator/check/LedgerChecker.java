@@ -33,6 +33,9 @@ public final class LedgerChecker implements ClusterListener {
     /** For each partition, the set that its last replacement superseded. */
     private final Map<Integer, ReplicaSet> replacedSets = new HashMap<>();
 
+    /** The gates that a declaration has opened. They stay open if a member returns, since its lease has expired. */
+    private final Set<ReplicaSet> declaredGates = new HashSet<>();
+
     private final Map<OperationRequest, Long> requestNanos = new HashMap<>();
     private final Set<OperationRequest> acceptedRequests = new HashSet<>();
     private final Set<OperationRequest> refusedRequests = new HashSet<>();
@@ -69,6 +72,11 @@ public final class LedgerChecker implements ClusterListener {
                 delta == null ? map.equals(oldMap) : map.epoch() == oldMap.epoch() + 1,
                 () -> "%s changed the map without the next epoch".formatted(command));
 
+        if (command instanceof Command.OpenGates) {
+            replacedSets.values().stream()
+                    .filter(gate -> mayOpenByDeclaration(map, gate))
+                    .forEach(declaredGates::add);
+        }
         if (delta != null && oldMap.hasPlacement()) {
             delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
             checkRemovedNodes(map);
@@ -127,15 +135,23 @@ public final class LedgerChecker implements ClusterListener {
                         .formatted(replacedCount, gate, Traces.formatAssignment(map, partition)));
     }
 
-    /** An operator's declaration opens a gate whose members have all failed. */
+    /** All members must be gone, one of them declared lost, and every lease on an epoch of the set expired. */
+    private boolean mayOpenByDeclaration(ClusterMap map, ReplicaSet gate) {
+        List<NodeInfo> members = gate.listNodeIds().stream().map(map::getNode).toList();
+        return members.stream()
+                        .allMatch(node -> node.health() == NodeHealth.FAILED || node.state() == NodeState.RETIRED)
+                && members.stream().anyMatch(NodeInfo::isLossDeclared)
+                && cluster.environment.readNanos() - cluster.log.getCommitNanos(gate.endEpoch())
+                        > MessageChecker.MAX_LEASE_NANOS;
+    }
+
     private boolean passGate(ClusterMap map, ReplicaSet gate) {
         List<NodeInfo> members = gate.listNodeIds().stream().map(map::getNode).toList();
         if (members.stream().anyMatch(node -> adoptedEpochs.getOrDefault(node.name(), 0L) >= gate.endEpoch())) {
             return true;
         }
         cluster.environment.countPath("ledger.gate_bypassed");
-
-        return members.stream().allMatch(node -> node.health() == NodeHealth.FAILED);
+        return declaredGates.contains(gate);
     }
 
     private void checkVersions(LedgerState state) {

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 final class MessageChecker implements NetworkObserver, ClusterListener {
     private record Link(Endpoint node, Endpoint member) {}
 
-    private static final long MAX_LEASE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long MAX_LEASE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
