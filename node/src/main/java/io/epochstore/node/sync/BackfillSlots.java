@@ -3,17 +3,23 @@ package io.epochstore.node.sync;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Limits how many partitions copy data in bulk at once. That bounds memory, and completes partitions one after another
  * instead of all at the end. Partitions with the fewest live copies go first, and those below 2 go alone.
+ *
+ * <p>A nearly empty partition costs only a round trip. So each one that ends adds a slot, until bulk data is found again.
  */
 final class BackfillSlots {
-    private static final int SLOT_COUNT = 8;
+    private static final int MIN_SLOT_COUNT = 8;
+    private static final int MAX_SLOT_COUNT = LogPuller.MAX_CURSORS_PER_PULL;
 
     /** {@code sequence} is the order of arrival, which breaks ties. */
     private record Candidate(PartitionSync partition, int liveCopies, long sequence) {
@@ -25,23 +31,42 @@ final class BackfillSlots {
     private final Map<PartitionSync, Candidate> candidates = new HashMap<>();
     private final NavigableSet<Candidate> queue =
             new TreeSet<>(Comparator.comparingInt(Candidate::liveCopies).thenComparingLong(Candidate::sequence));
-    private List<PartitionSync> holders = List.of();
+    private final Set<PartitionSync> bulkPartitions = new HashSet<>();
+    private Set<PartitionSync> holders = Set.of();
+    private int slotCount = MIN_SLOT_COUNT;
     private long nextSequence;
 
     /** Whether {@code partition} has asked for a slot and has none. */
     boolean isWaiting(PartitionSync partition) {
-        return candidates.containsKey(partition) && !holders.contains(partition);
+        return isCandidate(partition) && !holders.contains(partition);
     }
 
     void addCandidate(PartitionSync partition) {
-        if (!candidates.containsKey(partition)) {
+        if (!isCandidate(partition)) {
             enqueueCandidate(partition, nextSequence++);
         }
     }
 
+    boolean isCandidate(PartitionSync partition) {
+        return candidates.containsKey(partition);
+    }
+
+    /** As {@link #addCandidate}, for a partition that is known to lack much data. */
+    void addBulkCandidate(PartitionSync partition) {
+        addCandidate(partition);
+        bulkPartitions.add(partition);
+        slotCount = MIN_SLOT_COUNT;
+    }
+
     boolean removeCandidate(PartitionSync partition) {
         Candidate candidate = candidates.remove(partition);
-        return candidate != null && queue.remove(candidate);
+        if (candidate == null) {
+            return false;
+        }
+        queue.remove(candidate);
+        boolean wasSmall = !bulkPartitions.remove(partition) && holders.contains(partition);
+        slotCount = queue.isEmpty() ? MIN_SLOT_COUNT : Math.min(slotCount + (wasSmall ? 1 : 0), MAX_SLOT_COUNT);
+        return true;
     }
 
     /** Must be called when the live copies of {@code partition} may have changed. */
@@ -54,12 +79,12 @@ final class BackfillSlots {
     }
 
     /** Assigns the slots again, and returns their holders. */
-    List<PartitionSync> assignSlots() {
+    Set<PartitionSync> assignSlots() {
         holders = queue.stream()
-                .limit(SLOT_COUNT)
+                .limit(slotCount)
                 .filter(candidate -> candidate.isUrgent() == queue.first().isUrgent())
                 .map(Candidate::partition)
-                .toList();
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         return holders;
     }
 

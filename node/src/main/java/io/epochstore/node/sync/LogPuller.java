@@ -1,5 +1,6 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.ClusterMap;
@@ -264,8 +265,8 @@ final class LogPuller {
             return;
         }
         lagDetector.recordQueuedBlobs(source, lacking);
-        if (lacking.size() > MAX_LACKING_WITHOUT_SLOT) {
-            slots.addCandidate(sync);
+        if (isBulk(sync, lacking)) {
+            slots.addBulkCandidate(sync);
             assignSlots();
             if (slots.isWaiting(sync)) {
                 finishPull(source, true);
@@ -280,6 +281,13 @@ final class LogPuller {
                 completePage(source, answer, page, unfetched.isEmpty());
             }
         });
+    }
+
+    /** A few large blobs count only in a partition that is being backfilled, since third copies must not wait for a slot. */
+    private boolean isBulk(PartitionSync sync, List<LogPage.Entry> lacking) {
+        return lacking.size() > MAX_LACKING_WITHOUT_SLOT
+                || (slots.isCandidate(sync)
+                        && lacking.stream().mapToLong(LogPage.Entry::size).sum() > Limits.MAX_INLINE_BYTES);
     }
 
     private void completePage(Source source, LogPages answer, LogPage page, boolean holdsEveryBlob) {

@@ -16,7 +16,7 @@ class BackfillSlotsTest extends SyncTestBase {
     @Test
     void assignsSlotsByLiveCopiesAndThenByArrival() {
         List<PartitionSync> partitions = addCandidates(SLOT_COUNT + 2);
-        assertThat(slots.assignSlots()).isEqualTo(partitions.subList(0, SLOT_COUNT));
+        assertThat(slots.assignSlots()).containsExactlyElementsOf(partitions.subList(0, SLOT_COUNT));
         assertThat(slots.isWaiting(partitions.getLast())).isTrue();
 
         removeLiveCopy(partitions.getLast(), 1);
@@ -34,14 +34,27 @@ class BackfillSlotsTest extends SyncTestBase {
 
         assertThat(slots.assignSlots()).containsExactly(partitions.getLast());
         slots.removeCandidate(partitions.getLast());
-        assertThat(slots.assignSlots()).isEqualTo(partitions.subList(0, 2));
+        assertThat(slots.assignSlots()).containsExactlyElementsOf(partitions.subList(0, 2));
+    }
+
+    @Test
+    void addsSlotsForSmallPartitionsUntilOneHasBulkData() {
+        List<PartitionSync> partitions = addCandidates(100);
+
+        slots.assignSlots().forEach(slots::removeCandidate);
+        assertThat(slots.assignSlots()).hasSize(2 * SLOT_COUNT);
+
+        slots.addBulkCandidate(partitions.get(SLOT_COUNT));
+        assertThat(slots.assignSlots()).hasSize(SLOT_COUNT);
+        slots.removeCandidate(partitions.get(SLOT_COUNT));
+        assertThat(slots.assignSlots()).hasSize(SLOT_COUNT);
     }
 
     @Test
     @Timeout(30)
     void passesOverManyCandidatesInLessThanQuadraticTime() {
         for (PartitionSync partition : addCandidates(1 << 17)) {
-            assertThat(slots.assignSlots().getFirst()).isSameAs(partition);
+            assertThat(slots.assignSlots().iterator().next()).isSameAs(partition);
             slots.removeCandidate(partition);
         }
         assertThat(slots.assignSlots()).isEmpty();
