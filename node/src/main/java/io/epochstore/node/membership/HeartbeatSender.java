@@ -1,7 +1,9 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.HeartbeatAck;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatSender {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MIN_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SPACING_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(8);
     private static final long SPREAD_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CHANGED_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -67,9 +70,18 @@ public final class HeartbeatSender {
                     SPREAD_NANOS_PER_NODE * context.view().getMap().nodes().size();
             long delayNanos = Math.max(
                     spreadNanos + context.loop().getRandom().nextLong(spreadNanos + 1),
-                    lastSendNanos + MIN_SPACING_NANOS - nowNanos);
+                    lastSendNanos + computeSpacingNanos() - nowNanos);
             scheduleSend(Math.min(delayNanos, Math.max(0, lastSendNanos + INTERVAL_NANOS - nowNanos)));
         }
+    }
+
+    /** A heartbeat holds the loop for a time in proportion to the node's partitions. */
+    private long computeSpacingNanos() {
+        ClusterMap map = context.view().getMap();
+        int partitionsPerNode = ReplicaSet.SIZE
+                * map.getPartitionCount()
+                / Math.max(1, map.nodes().size());
+        return Math.max(MIN_SPACING_NANOS, SPACING_NANOS_PER_PARTITION * partitionsPerNode);
     }
 
     private void scheduleSend(long delayNanos) {

@@ -4,11 +4,15 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.PartitionSync.Source;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides in which partitions this node does not keep up with its peers, and so is no live copy. A peer that does not answer
@@ -26,6 +30,7 @@ final class LagDetector {
     private final NodeContext context;
     private final Predicate<Digest> isReceiving;
     private final Map<Integer, Outage> outagesByPeer = new HashMap<>();
+    private final Set<Source> sourcesWithExpectedBlob = new LinkedHashSet<>();
 
     LagDetector(NodeContext context, Predicate<Digest> isReceiving) {
         this.context = context;
@@ -67,14 +72,28 @@ final class LagDetector {
             if (!isReceiving.test(entry.digest())) {
                 source.lag.expectBlob(
                         context.store(), entry.digest(), context.loop().readNanos() + timeoutNanos);
+                sourcesWithExpectedBlob.add(source);
                 return true;
             }
         }
         return false;
     }
 
+    /** Runs for every heartbeat, and so looks at all of {@code partitions} only while a peer is unreachable. */
+    List<Integer> listLaggingPartitions(Collection<PartitionSync> partitions) {
+        sourcesWithExpectedBlob.removeIf(source -> source.isCancelled() || !source.lag.hasExpectedBlob());
+        Stream<PartitionSync> candidates = outagesByPeer.keySet().stream().anyMatch(this::isUnreachable)
+                ? partitions.stream()
+                : sourcesWithExpectedBlob.stream().map(source -> source.owner).distinct();
+        return candidates
+                .filter(this::isLagging)
+                .map(sync -> sync.partition)
+                .sorted()
+                .toList();
+    }
+
     /** Whether the node lacks blobs that an answering peer lists, or can pull from none of the responsive peers. */
-    boolean isLagging(PartitionSync sync) {
+    private boolean isLagging(PartitionSync sync) {
         long nowNanos = context.loop().readNanos();
         boolean hasUnreachablePeer = false;
         for (Source source : sync.listSources()) {

@@ -24,6 +24,11 @@ final class SourceLag {
         }
     }
 
+    /** False implies that {@link #isLagging} is false. */
+    boolean hasExpectedBlob() {
+        return missingDigest != null;
+    }
+
     void recordFailedFetch() {
         hasFailedInPass = true;
     }

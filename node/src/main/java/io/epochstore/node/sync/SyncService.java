@@ -118,10 +118,7 @@ public final class SyncService {
 
     /** Returns the current partitions in which this node has not kept up with its peers for several seconds. */
     public List<Integer> listLaggingPartitions() {
-        return puller.listPartitions().stream()
-                .filter(lagDetector::isLagging)
-                .map(sync -> sync.partition)
-                .toList();
+        return lagDetector.listLaggingPartitions(puller.listPartitions());
     }
 
     /** Returns blobs that every reachable holder recently failed to supply. */
