@@ -78,7 +78,7 @@ The operator events follow, in seconds. They must end by 75 s. The retire of the
 The cause of the PUT regression is not profiled. In each new run the worst window is from 50 to 55 s, and in no old run. The host is
 an unlikely cause, since the slowest run lost only 0.7 CPUs. The worst window for GET is from 5 to 10 s, which points to the write path.
 Two things happen from 50 to 55 s, and these runs cannot separate them: the verified retire ends, and the node that restarted
-at 49 s registers and is resumed. A run without one of them would.
+at 49 s registers and is resumed. A run without one of them would. retire-under-load.md has the cause and its remedy.
 
 The retire takes over twice the 8 s that verified-release.md computed. That is not profiled either.
 

@@ -1,0 +1,33 @@
+# Draining a node of 65,536 partitions
+
+## Problem
+
+A drain of under 1 MB did not end within 90 s. The test drains one of 6 nodes that hold 500 blobs of 500 bytes, while one client
+writes up to 50 more a second. All 9 servers shared 7 AMD EPYC vCPUs.
+
+## Options
+
+| Version | Duration (s) | Slowest PUT (s) |
+|---|---|---|
+| Candidates sorted again after each partition | Over 90 in each of three runs; two had reached 4% and 0% | 0.6 to 0.9 in those two |
+| Candidates kept sorted | Over 90; 89; over 90 | 0.5 to 0.6 |
+| **That, more slots for small partitions, and cheaper heartbeats** | 9.3; 12.5; 11.0 | 1.1; 0.7; 1.1 |
+
+The first two rows alternated. The third ran after them on the same machine, and its changes were not timed apart. The first run of the
+first row may have lacked the ahead-of-time cache.
+
+Sorting was the obvious cause, but not the only one. A profile of the second row showed hardly any sync work: each round trip completed 8
+partitions, and waited for loops that were building heartbeats. Those took a third of the Java CPU time, mostly to search every source for a lag.
+
+## Choice
+
+Each partition that ends without bulk data adds a slot, up to the 256 cursors of one pull. The first page with bulk data returns to 8, so the
+memory bound and the order of sync.md hold for real data. Bulk data is over 64 blobs or over 64 KiB, since a count alone would let 256 partitions
+start their large blobs at once.
+
+A heartbeat searches only the sources that expect a blob, unless a peer is unreachable. Early heartbeats are at least 8 µs apart for each partition of
+a node, which exceeds the usual 50 ms from 6,250 partitions.
+
+## Limit
+
+Half of the CPU time in the first 4 s is the compilers', and an eighth is map adoption, which is still one task on the loop. That probably causes the slowest PUT.
