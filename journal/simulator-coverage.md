@@ -6,7 +6,7 @@ Release 0.1.0 passed 60,000 seeds, while directed scenarios on real processes br
 
 | Missed fault | Cause in the simulator |
 |---|---|
-| "Not found" after one old disk and one `FAILED` node | The checker treated `FAILED` as the loss of a copy, as the protocol did, so it excused exactly this case. It excused 67,974 blobs in 60,000 seeds, and nobody asked why so many. |
+| "Not found" after one old disk and one `FAILED` node | The checker treated `FAILED` as the loss of a copy, as the protocol did, so it excused exactly this case. |
 | Isolated replicas answer "not found" | A seed had found the variant with a wrong declaration, and it got an exemption in the checker and a sentence in the manual. The network identified processes by name, so one name could not run twice. |
 | Corrupt copies acknowledge a write, or confirm a release | "Holds a copy" asked the store's index, and bits flipped on only one machine. |
 | Records dropped at recovery give "not found" | One flipped bit switched off that machine's recovery check, and permitted "not found" for every lost blob of the run. |
@@ -41,7 +41,7 @@ below. The first two columns are from 1,000 seeds, and the third from 1,500, cou
 | A retirement ignores held copies | 2 | | 35 |
 | A declaration outlives an upload | | | 5 |
 
-- Checking every cover at each commit helped more than aiming did. A false "not found" no longer needs a read in the window.
+- Every cover is checked at each commit, so a false "not found" no longer needs a read in the window.
 - The first release check excused any damage since the set began, which is exactly the case of a drain that is resumed later.
   It now excuses only damage after the first request for a confirmation.
 - No seed found reads that ignore former holders. Two guesses changed nothing: that overlapping kills ended each other, and
@@ -50,11 +50,30 @@ below. The first two columns are from 1,000 seeds, and the third from 1,500, cou
 
 ## What the new checks found
 
-- Status advised declaring digests lost that had intact copies, because a node kept reporting a failed fetch after it had
-  left the partition, or only its current set.
+The first long run failed in 10 of 30,000 seeds. The next seven, each of 102,000 new seeds after the fixes for the one before,
+failed in 6, 1, 2, 1, 1, 2 and 0.
+
+- Recovery dropped the newest records without reporting a loss, if after a power loss they were unreadable and not in the last segment.
+- A copy that was declared lost could be acknowledged again and then discarded: by a write that skipped a second verification,
+  and by an existence check.
+- Status advised declaring digests lost that had intact copies, because a node kept reporting a fetch that it never repeated.
+  Two fixes named the cases in which the report ends, and seeds found a third. The node now fetches reported blobs again.
 - Status reported one live copy of a blob that had none: in a partition without a cover, and in one whose only listed copy
   was damaged.
+- Status reported 3 copies of a blob with 2, because a member had missed its write and then left the set. Such a member no
+  longer counts while a backfill is deferred. It still counts during an ordinary move, since otherwise every drain would
+  show reduced redundancy. Letting members of previous sets pull those sets' writes would close that gap, and was not tried.
 
-Four early violations were the checker's own. It now accepts a second acknowledgment within one client operation without a second
-verification, records that are unreadable at a start and reported as lost, damage that looks like a torn write after a
-power loss, and a retired node that keeps running until it is restarted.
+The other violations were the checker's own. It now accepts:
+
+- a second acknowledgment within one client operation without a second verification;
+- records that are unreadable at a start and reported as lost, and damage that looks like a torn write after a power loss;
+- the retirement of a node with the last copy, once that node is declared lost;
+- a retired node that keeps running until it is restarted;
+- an acknowledgment after a later declaration has discarded the copy;
+- `OVERLOADED` from a holder during a fault;
+- a gate that stays open when a declared member returns after its lease has expired;
+- a second process as a faulty copy, if its registration is committed after it has ended.
+
+About 4 blobs per seed exceed the failure model, and so are not protected by the checks. The modes with wrong declarations
+and several old disks exceed it on purpose.
