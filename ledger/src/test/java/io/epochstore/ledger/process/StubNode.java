@@ -123,7 +123,7 @@ final class StubNode implements AutoCloseable {
                         List.of());
         transport.sendRequest(member, Lane.INTERACTIVE, request, TIMEOUT_NANOS, this::acceptResponse);
         transport.sendRequest(
-                member, Lane.BULK, new Request.GetMap(maps.getEpoch(), 0), TIMEOUT_NANOS, this::acceptResponse);
+                member, Lane.CONTROL, new Request.GetMap(maps.getEpoch(), 0), TIMEOUT_NANOS, this::acceptResponse);
     }
 
     private void acceptResponse(Response response) {

@@ -34,7 +34,7 @@ class FollowerAppenderTest {
             group.setFilter((sender, target, lane) -> {
                 boolean isFromLeader = sender.equals(InMemoryGroup.FIRST_NAME);
                 if (isFromLeader && target.equals("b")) {
-                    if (lane == Lane.BULK) {
+                    if (lane == Lane.CONTROL) {
                         appendCount.incrementAndGet();
                     } else if (appendCount.get() == 1) {
                         heartbeatCount.incrementAndGet();
@@ -152,7 +152,9 @@ class FollowerAppenderTest {
             AtomicBoolean isHeartbeatDropped = new AtomicBoolean();
             group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME)
                     && target.equals("b")
-                    && (lane == Lane.BULK ? appendCount.incrementAndGet() <= 2 : !isHeartbeatDropped.getAndSet(false)));
+                    && (lane == Lane.CONTROL
+                            ? appendCount.incrementAndGet() <= 2
+                            : !isHeartbeatDropped.getAndSet(false)));
             CompletableFuture<RaftClientReply> first = group.submitRequest(0, RaftClientRequest.writeRequestType());
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getNextIndex() == 2);
             CompletableFuture<RaftClientReply> second = group.submitRequest(0, RaftClientRequest.writeRequestType());
