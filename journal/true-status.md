@@ -61,3 +61,9 @@ With both changes, one run made 99 rebalancing moves, all before the first node 
 Repeating the admission rules in the health checks would let the two drift apart. The checks run the state machine on the request instead, with the
 heartbeats as its evidence. A release and a fence end by themselves, so they are listed as blockers of an operation that stays `running`; otherwise
 every large retire would raise the alert for blocked operations.
+
+## A leaving member
+
+During a move, the leaving member counted as the third copy of its set's writes, but it stopped pulling when it left. A write that it had
+missed in its last seconds was then reported with 3 copies, and had 2, until the new member had synced. Not counting the leaving member would
+show every drain as reduced redundancy. It now syncs once past the end of its set, and reports lag if it cannot. The protocol's model already lets any assigned node pull and report.

@@ -3,6 +3,7 @@ package io.epochstore.node.sync;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
@@ -132,14 +133,14 @@ final class LogPuller {
         LocalView view = context.view();
         long newIncarnation = view.isRegistered() ? view.getSelf().incarnation() : 0;
         for (PartitionSync sync : List.copyOf(partitions.values())) {
-            if (newIncarnation != incarnation || !view.isCurrentMember(sync.partition)) {
+            if (newIncarnation != incarnation || !needsSync(sync.partition)) {
                 removePartition(sync);
             }
         }
         incarnation = newIncarnation;
         List<PartitionSync> changed = new ArrayList<>();
         assignedPartitions.forEach(partition -> {
-            if (view.isCurrentMember(partition)) {
+            if (needsSync(partition)) {
                 boolean isNew = !partitions.containsKey(partition);
                 PartitionSync sync = partitions.computeIfAbsent(
                         partition,
@@ -168,6 +169,25 @@ final class LogPuller {
                     .awaitWrites(() ->
                             changed.forEach(sync -> recordEvidence(sync, self.id(), self.incarnation(), map.epoch())));
         }
+    }
+
+    /** A member that has left counts as a copy until its set settles, so it first fetches any write that it missed. */
+    private boolean needsSync(int partition) {
+        LocalView view = context.view();
+        if (view.isCurrentMember(partition)) {
+            return true;
+        }
+        if (!view.hasPlacement()) {
+            return false;
+        }
+        NodeInfo self = view.getSelf();
+        Assignment assignment = view.getMap().getAssignment(partition);
+        return self.isLive()
+                && !self.isFull()
+                && assignment.isFullHolder(self.id())
+                && assignment.previous().stream()
+                        .anyMatch(set ->
+                                set.contains(self.id()) && assignment.getSyncedEpoch(self.id()) < set.endEpoch());
     }
 
     private void assignSlots() {

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P7 for one partition of which this node is a current member: how far it has pulled each source, and when that is the
- * evidence for a report.
+ * P7 for one partition of which this node is a current or leaving member: how far it has pulled each source, and when
+ * that is the evidence for a report.
  *
  * <p>A round collects evidence for one epoch. It starts again when the assignment or one of its nodes changes, so the
  * present map always agrees with the round's on everything that the cover rule reads.

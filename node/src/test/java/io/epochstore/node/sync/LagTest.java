@@ -72,6 +72,16 @@ class LagTest extends SyncTestBase {
     }
 
     @Test
+    void leavingMemberFetchesTheWriteThatItMissed() {
+        appendBlobs(1, 64, 0, 1, 2);
+        List<Digest> missedDigests = appendBlobs(1, 64, 1, 2);
+
+        replaceNode0WithNode3(List.of());
+
+        waitUntil(() -> holds(0, missedDigests.getFirst()) && hasSyncReport(0));
+    }
+
+    @Test
     void lastSurvivorDoesNotLag() {
         for (int nodeId : List.of(0, 1)) {
             stopNode(nodeId);
