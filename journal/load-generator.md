@@ -49,3 +49,5 @@ the same fault, and each call that timed out there also closed a connection.
 | Newest first, as in the Java client | Not built. It delays the oldest operations of a short backlog further, which also changes verdicts |
 | **Shed at 0.5 s from the first deadline that the lag causes to be missed, until the backlog ends** | Chosen (`LagLimiter`). A run without a failure behaves as before |
 
+With 2,000,000 ops/s offered to 3 nodes on 3 CPUs, the lasting goodput was 64/s before, with 5.2 million late answers. Afterwards it was
+235,557/s with 1,270 late ones, on the same data path. Each is one run, on different 8-vCPU guests.
