@@ -112,7 +112,14 @@ class MassFailureTest {
             cluster.waitForHealthCheck("NO_COVER");
             cluster.load().saveBlobs(100, 1024);
             cluster.load().assertAllReadable();
-            Digest absentDigest = Digest.compute(new byte[] {1, 2, 3});
+            ClusterMap map = cluster.observer().getCurrentMap();
+            int deadNodeId = map.findNode("node-1").id();
+            Digest absentDigest = IntStream.range(1, 1000)
+                    .mapToObj(size -> Digest.compute(new byte[size]))
+                    .filter(digest ->
+                            map.getAssignment(map.getPartition(digest)).isAssignedTo(deadNodeId))
+                    .findFirst()
+                    .orElseThrow();
             EpochstoreClient client = fixture.createClient(builder -> builder.timeout(Duration.ofSeconds(2)));
             assertThatThrownBy(() -> client.get(absentDigest)).isInstanceOf(OperationFailedException.class);
 
