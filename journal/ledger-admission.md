@@ -39,3 +39,9 @@ That limit was later shown to fork the history; [ledger-high-water-marks.md](led
 `MemberRestartTest` has the scenario above. On real processes, 13 rounds of kills of one, two or all members, pauses, old
 disks and empty disks ran under three writers and a reader for each member. All 781 acknowledged changes were in the
 history and none of the 9 refused ones, no member reported a lower epoch, and the three histories were equal.
+
+## Ready during a joint change
+
+`LedgerMemberTest.readmitsAMemberWithAnEmptyDisk` once left the ledger without a leader. The member with the empty disk reported ready as soon as
+the joint configuration was in its log, and the test then killed the leader. The old voters, of which the lost disk was one, had no majority until that
+leader returned. A rolling restart that waits for `/readyz` could do the same. A new voter is now ready only once the joint change has ended. The test is unchanged.

@@ -72,7 +72,7 @@ final class ReplicatedLog implements LedgerLog {
     boolean isCaughtUp() {
         if (!isCaughtUp
                 && deliveredEntry.index() >= catchUpIndex
-                && replica.getVoterSet().voters().contains(replica.getSelf())) {
+                && replica.getVoterSet().hasJoined(replica.getSelf())) {
             isCaughtUp = true;
         }
         return isCaughtUp;

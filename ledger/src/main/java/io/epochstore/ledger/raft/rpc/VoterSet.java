@@ -51,4 +51,12 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
     private static List<Endpoint> toEndpoints(List<Voter> members) {
         return members.stream().map(voter -> voter.address().getRpcEndpoint()).toList();
     }
+
+    /**
+     * Whether {@code voter} votes and its addition is complete. During the joint change that adds it, the old voters still
+     * need their own majority, so it does not yet allow another member to stop.
+     */
+    public boolean hasJoined(Voter voter) {
+        return voters.contains(voter) && (oldVoters.isEmpty() || oldVoters.contains(voter));
+    }
 }
