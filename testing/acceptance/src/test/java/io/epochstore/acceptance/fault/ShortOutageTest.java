@@ -12,6 +12,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,8 +138,20 @@ class ShortOutageTest extends SharedClusterTestBase {
             ClusterStatus earlierStatus = cluster.admin().getStatus();
             cluster.load().waitForWrites(100);
             status.set(cluster.admin().getStatus());
-            return earlierStatus.isSettled() && earlierStatus.equals(status.get());
+            return earlierStatus.isSettled() && listStableFields(earlierStatus).equals(listStableFields(status.get()));
         });
         return Objects.requireNonNull(status.get());
+    }
+
+    /** Omits the blob counts and rates, which every write changes. */
+    private static List<Object> listStableFields(ClusterStatus status) {
+        return Arrays.asList(
+                status.epoch(),
+                status.healthName(),
+                status.ledger().leader(),
+                status.unsettledPartitions(),
+                status.minLiveCopies(),
+                status.bytesMoved(),
+                status.stale());
     }
 }
