@@ -51,3 +51,6 @@ the same fault, and each call that timed out there also closed a connection.
 
 With 2,000,000 ops/s offered to 3 nodes on 3 CPUs, the lasting goodput was 64/s before, with 5.2 million late answers. Afterwards it was
 235,557/s with 1,270 late ones, on the same data path. Each is one run, on different 8-vCPU guests.
+
+`GeneratorLagTest` failed once on a busy machine, with nothing shed. The HTTP driver blamed the backlog only for a call that made a single attempt, and calls with over
+10 ms left made two that failed at once. It now blames it whenever less than one attempt's timeout was left. The test is unchanged.

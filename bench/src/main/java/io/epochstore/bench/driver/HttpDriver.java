@@ -243,7 +243,8 @@ public final class HttpDriver implements BlobDriver {
                 retryCount++;
                 loop.schedule(delayNanos, this::startAttempt);
             } else {
-                if (attemptCount == 1) {
+                // The backlog is the cause if it left less than the time of one attempt, however quickly those failed.
+                if (attemptCount == 1 || deadlineNanos - submitNanos - lagNanos < FIRST_STALL_TIMEOUT_NANOS) {
                     lagLimiter.recordMissedDeadline(lagNanos);
                 }
                 finishCall(failure);
