@@ -165,3 +165,15 @@ Epochstore, so the manual keeps the comparison of `0b64f0c`.
 
 The 4 KiB mix then alternated with `0ddd084`, while the host withheld 6 to 13 CPUs: 179,000, 54,000 and 85,000 ops/s for the older commit, and 126,000, 88,000 and 75,000
 for the newer. The order follows the withheld time, so this shows nothing about the commits. The client's restructuring into `HotRead` and `WriteSequence` thus has no timing of its own.
+
+## The figures that the manual of release 0.1.0 gave
+
+| Ops/s | Commit | Guest | Verdict | Worst window GET p99 (ms) | PUT p99 (ms) | Slowest (ms) | Failed operations |
+|---|---|---|---|---|---|---|---|
+| 315,000 | `6187301` | Slow | Too slow in each | 22; 29; 24 | 48; 65; 57 | 242; 750; 214 | 0 |
+| 315,000 | Tag `baseline` | Slow | Collapses in each | 5,000 | 5,000 | Timeouts | 6.3; 7.2; 7.4 million |
+| 135,000 | `6187301` | Slow | Too slow in each | 19; 15; 20 | 44; 33; 32 | 234; 139; 130 | 0 |
+| 135,000 | `9def3b5` | Fast | Passes† in each | 7.5; 7.9; 7.5 | 19.6; 20.4; 18.8 | 69; 61; 69 | 0 |
+| 450,000 | `0b64f0c` | Fast | Fails†; too slow; too slow | 477; 16.5; 9.2 | 4,719; 514; 492 | 5,000; 750; 557 | 47,143; 0; 0 |
+
+The first two rows alternated. On the slow guest a soak test ran on 4 other CPUs, and the servers needed 44 µs an operation at 315,000 ops/s, against 28 on a fast one.

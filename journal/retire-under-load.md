@@ -88,3 +88,16 @@ It gained nothing, and is dropped. With 6 nodes on 6 CPUs of another guest at 54
 of 45, 52 and 72 ms with it, and of 43, 72 and 50 ms without. The log above is from that set-up too.
 
 Warming a process before it takes load was not built.
+
+## The whole change against the release
+
+`d3e4115` alternated with `2c8b031` on a fresh guest with 32 AMD EPYC vCPUs and one disk, servers on 16. All 12 runs were correct, with no declared loss.
+
+| Ops/s | Commit | Worst window GET p99 (ms) | PUT p99 (ms) | Server CPU (µs/op) | Stolen CPUs |
+|---|---|---|---|---|---|
+| 135,000 | `d3e4115` | 6.0; 5.0; 6.5 | 17.5; 117; 19.8 | 74.8; 67.5; 72.8 | 0.14; 0.36; 0.14 |
+| 135,000 | `2c8b031` | 14.4; 8.4; 5.7 | 42.0; 22.7; 17.7 | 84.5; 84.4; 77.9 | 0.03; 0.89; 0.02 |
+| 315,000 | `d3e4115` | 29.6; 16.2; 6.7 | 72.7; 651; 119 | 42.7; 37.4; 36.5 | 0.09; 0.18; 0.02 |
+| 315,000 | `2c8b031` | 7.0; 23.4; 14.8 | 156; 58.1; 90.6 | 39.7; 45.1; 42.9 | 0.04; 0.46; 0.26 |
+
+The latencies overlap, and the misses were not profiled. The one pass at 315,000 ops/s above did not recur. The CPU time is 15 to 16% higher.
