@@ -50,3 +50,8 @@ That is a gain in two pairs of three, within a large spread.
 - The peak is the best of nine samples of 2.5 s, and the goodput is a mean. The gateway is still compiling after the warm-up: one run's
   three passes peaked at 19,500, 26,100 and 31,900 ops/s, with the surge between the last two.
 - A node's fastest read is never forgotten. If its link becomes over 50 ms slower for good, the read window stays at 32 slots.
+
+## State
+
+Both changes are reverted: the writes' share is in `7d96535`, and the waiting TLS connections are in `21c87a1`. The first fails its own new test, with 89.4% of
+the writes' share against 90%, and its effect on churn is not measured. Neither has passed the process tests. Without them, reads still displace writes in a native surge.

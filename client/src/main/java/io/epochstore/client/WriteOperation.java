@@ -1,11 +1,8 @@
 package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
-import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
-import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Digest;
-import io.epochstore.core.Limits;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
@@ -46,8 +43,6 @@ final class WriteOperation extends ClientOperation {
     private @Nullable UploadBarrier uploadBarrier;
     private boolean isSaved;
     private boolean hasFailedReplica;
-    private boolean hasQueuedBehindReads;
-    private RequestWindow.@Nullable Waiter readQueueWaiter;
 
     private WriteOperation(
             OperationContext context, Digest digest, BlobSource source, long fixedEpoch, Consumer<PutResult> callback) {
@@ -77,9 +72,6 @@ final class WriteOperation extends ClientOperation {
         if (route == null
                 || (!isSaved && !isOverdue() && (context.router.isMapBehind() || fixedEpoch > route.getEpoch()))) {
             awaitNewMap();
-            return;
-        }
-        if (replicas.isEmpty() && queueBehindReads(route)) {
             return;
         }
         long epoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
@@ -113,7 +105,7 @@ final class WriteOperation extends ClientOperation {
             }
             hasQueuedReplica |= replica.isQueued();
         }
-        return hasQueuedReplica || readQueueWaiter != null;
+        return hasQueuedReplica;
     }
 
     @Override
@@ -215,46 +207,6 @@ final class WriteOperation extends ClientOperation {
         }
     }
 
-    /**
-     * Returns whether a small write waits, once, in the queues of the small reads, as it does if every live member has one.
-     * Both kinds then start in order and are shed in equal proportion, and a write is shed before any copy is sent.
-     */
-    private boolean queueBehindReads(Route route) {
-        if (source.getSize() > Limits.MAX_INLINE_BYTES || !areReadWindowsFull(route)) {
-            leaveReadQueues();
-            resumeTicks();
-        } else if (!hasQueuedBehindReads) {
-            hasQueuedBehindReads = true;
-            readQueueWaiter = createWaiter(this::leaveReadQueues);
-            for (int index = 0; index < ReplicaSet.SIZE; index++) {
-                if (route.isLive(index)) {
-                    route.getPeer(index).getWindow(TrafficClass.SMALL_READ).addWaiter(readQueueWaiter);
-                }
-            }
-        }
-        return readQueueWaiter != null;
-    }
-
-    private static boolean areReadWindowsFull(Route route) {
-        boolean hasLiveMember = false;
-        for (int index = 0; index < ReplicaSet.SIZE; index++) {
-            if (route.isLive(index)) {
-                if (!route.getPeer(index).getWindow(TrafficClass.SMALL_READ).isFull()) {
-                    return false;
-                }
-                hasLiveMember = true;
-            }
-        }
-        return hasLiveMember;
-    }
-
-    private void leaveReadQueues() {
-        if (readQueueWaiter != null) {
-            readQueueWaiter.cancel();
-            readQueueWaiter = null;
-        }
-    }
-
     private void advanceMember(Route route, Peer peer, long epoch) {
         ReplicaWrite replica = findReplica(peer);
         if (replica == null) {
@@ -317,7 +269,6 @@ final class WriteOperation extends ClientOperation {
 
     private void finish() {
         markFinished();
-        leaveReadQueues();
         replicas.forEach(ReplicaWrite::release);
         source.close();
     }

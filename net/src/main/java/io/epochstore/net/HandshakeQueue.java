@@ -21,11 +21,6 @@ final class HandshakeQueue<T> {
         return queuesByAddress.isEmpty();
     }
 
-    /** Whether clients give up before their turn. */
-    boolean isTooLong() {
-        return hasAbandonedConnection && !isEmpty();
-    }
-
     void addConnection(InetAddress address, T connection, long nowNanos) {
         hasAbandonedConnection &= !isEmpty();
         queuesByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>()).putIfAbsent(connection, nowNanos);

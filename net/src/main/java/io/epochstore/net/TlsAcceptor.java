@@ -6,9 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -16,12 +14,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,9 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a server's TLS handshakes on one thread of their own, so that a storm of them takes one core at most and delays no
- * established connection. A connection that waits costs no cryptography, also if its client gives up. One that arrives
- * during an overload, or at a queue that clients abandon, is deferred: it is not registered or read before its turn.
- * See {@code journal/tls.md}.
+ * established connection. A connection that waits costs no cryptography, also if its client gives up. See {@code
+ * journal/tls.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
 public final class TlsAcceptor implements AutoCloseable {
@@ -57,10 +52,8 @@ public final class TlsAcceptor implements AutoCloseable {
 
     private static final long FULL_RETRY_MILLIS = 5;
     private static final long OVERLOADED_INTERVAL_MILLIS = 100;
-    private static final long DEFERRED_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int TCP_ESTABLISHED = 1;
 
-    private final SingleThreadEventLoop thread;
+    private final EventLoop thread;
     private final Supplier<SslContext> contextSupplier;
     private final BooleanSupplier isOverloaded;
     private final int maxHandshakeCount;
@@ -68,18 +61,13 @@ public final class TlsAcceptor implements AutoCloseable {
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
     private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
     private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
-    private final SequencedSet<PendingConnection> deferred = new LinkedHashSet<>();
-    private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
-    private final AtomicBoolean isWakeupScheduled = new AtomicBoolean();
-    private long lastSweepNanos = System.nanoTime();
     private boolean isBatchScheduled;
-    private boolean isClosed;
 
     /**
-     * Creates an acceptor.
+     * Creates an acceptor. Both suppliers are called on its thread.
      *
-     * @param contextSupplier asked on the acceptor's thread for each connection, since certificates are reloaded
-     * @param isOverloaded while true, only 10 handshakes a second are started. Must be thread-safe
+     * @param contextSupplier asked for each connection, since certificates are reloaded
+     * @param isOverloaded while true, only 10 handshakes a second are started
      */
     public TlsAcceptor(String threadName, Supplier<SslContext> contextSupplier, BooleanSupplier isOverloaded) {
         this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT);
@@ -91,7 +79,7 @@ public final class TlsAcceptor implements AutoCloseable {
             BooleanSupplier isOverloaded,
             int maxHandshakeCount) {
         this.maxHandshakeCount = maxHandshakeCount;
-        thread = (SingleThreadEventLoop) NettyEventLoop.createGroup(NettyEventLoop.createThreadFactory(threadName), 1)
+        thread = NettyEventLoop.createGroup(NettyEventLoop.createThreadFactory(threadName), 1)
                 .next();
         this.contextSupplier = contextSupplier;
         this.isOverloaded = isOverloaded;
@@ -105,15 +93,15 @@ public final class TlsAcceptor implements AutoCloseable {
      */
     public void acceptChannel(Channel channel, Consumer<Channel> onEstablished) {
         try {
-            if (isOverloaded.getAsBoolean()) {
-                thread.lazyExecute(() -> addConnection(channel, onEstablished, true));
-                if (!isWakeupScheduled.getAndSet(true)) {
-                    thread.schedule(
-                            () -> isWakeupScheduled.set(false), OVERLOADED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            thread.execute(() -> thread.register(channel).addListener(registration -> {
+                if (registration.isSuccess()
+                        && !thread.isShuttingDown()
+                        && channel.remoteAddress() instanceof InetSocketAddress client) {
+                    new PendingConnection(channel, client.getAddress(), onEstablished).awaitClientHello();
+                } else {
+                    channel.close();
                 }
-            } else {
-                thread.execute(() -> addConnection(channel, onEstablished, queue.isTooLong()));
-            }
+            }));
         } catch (RejectedExecutionException e) {
             channel.unsafe().closeForcibly();
         }
@@ -122,29 +110,7 @@ public final class TlsAcceptor implements AutoCloseable {
     /** Closes the connections that are not established, and ends the thread. Does not wait for either. */
     @Override
     public void close() {
-        if (!thread.isShuttingDown()) {
-            // The shutdown closes only registered channels.
-            thread.execute(() -> {
-                isClosed = true;
-                List.copyOf(deferred).forEach(PendingConnection::evict);
-            });
-        }
         thread.parent().shutdownGracefully(0, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    }
-
-    private void addConnection(Channel channel, Consumer<Channel> onEstablished, boolean shouldDefer) {
-        if (!isClosed && channel.remoteAddress() instanceof InetSocketAddress client) {
-            var connection = new PendingConnection(channel, client.getAddress(), onEstablished);
-            addUnfinished(connection);
-            // Only the epoll transport shows without a read whether a client has given up.
-            if (shouldDefer && channel instanceof EpollSocketChannel) {
-                connection.defer();
-            } else {
-                connection.register();
-            }
-        } else {
-            channel.unsafe().closeForcibly();
-        }
     }
 
     private void scheduleBatch(long delayMillis) {
@@ -160,10 +126,6 @@ public final class TlsAcceptor implements AutoCloseable {
             return;
         }
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastSweepNanos >= DEFERRED_SWEEP_INTERVAL_NANOS) {
-            lastSweepNanos = nowNanos;
-            deferred.stream().filter(PendingConnection::isAbandoned).toList().forEach(PendingConnection::evict);
-        }
         if (slotHolders.size() == maxHandshakeCount
                 && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
             slotHolders.getFirst().evict();
@@ -175,14 +137,8 @@ public final class TlsAcceptor implements AutoCloseable {
         } else {
             scheduleBatch(startCount == 0 ? FULL_RETRY_MILLIS : 0);
         }
-        while (startCount > 0 && !queue.isEmpty()) {
-            PendingConnection connection = queue.removeNext(nowNanos);
-            if (deferred.contains(connection) && connection.isAbandoned()) {
-                connection.evict();
-            } else {
-                startCount--;
-                connection.acquireSlot(nowNanos);
-            }
+        for (int count = 0; count < startCount && !queue.isEmpty(); count++) {
+            queue.removeNext(nowNanos).startHandshake(nowNanos);
         }
     }
 
@@ -215,31 +171,12 @@ public final class TlsAcceptor implements AutoCloseable {
             this.channel = channel;
             this.address = address;
             this.onEstablished = onEstablished;
-            timer = thread.schedule(this::evict, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            timer = thread.schedule(
+                    () -> channel.close(channel.voidPromise()), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             isHalfClosureAllowed = channel.config().getOption(ChannelOption.ALLOW_HALF_CLOSURE);
         }
 
-        void defer() {
-            deferred.add(this);
-            joinQueue();
-        }
-
-        void register() {
-            thread.register(channel).addListener(registration -> {
-                if (registration.isSuccess()) {
-                    awaitClientHello();
-                } else {
-                    releaseResources();
-                }
-            });
-        }
-
-        boolean isAbandoned() {
-            return channel instanceof EpollSocketChannel socket
-                    && socket.tcpInfo(tcpInfo).state() != TCP_ESTABLISHED;
-        }
-
-        private void awaitClientHello() {
+        void awaitClientHello() {
             // A client that gives up must leave the queue.
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
             channel.pipeline().addLast(this);
@@ -253,31 +190,13 @@ public final class TlsAcceptor implements AutoCloseable {
         }
 
         void evict() {
-            boolean isDeferred = deferred.remove(this);
             releaseResources();
-            if (isDeferred) {
-                channel.unsafe().closeForcibly();
-            } else {
-                channel.close();
-            }
+            channel.close();
         }
 
-        void acquireSlot(long nowNanos) {
+        void startHandshake(long nowNanos) {
             startNanos = nowNanos;
             slotHolders.add(this);
-            if (deferred.remove(this)) {
-                register();
-            } else {
-                startHandshake();
-            }
-        }
-
-        private void joinQueue() {
-            queue.addConnection(address, this, System.nanoTime());
-            scheduleBatch(0);
-        }
-
-        private void startHandshake() {
             SslHandler sslHandler = contextSupplier.get().newHandler(channel.alloc());
             sslHandler.setHandshakeTimeoutMillis(0);
             channel.pipeline().addBefore(channel.pipeline().context(this).name(), null, sslHandler);
@@ -314,11 +233,8 @@ public final class TlsAcceptor implements AutoCloseable {
                 channel.close();
             } else if (recordBytes >= 0
                     && recordBytes >= earlyInput.getUnsignedShort(RECORD_HEADER_BYTES - Short.BYTES)) {
-                if (slotHolders.contains(this)) {
-                    startHandshake();
-                } else {
-                    joinQueue();
-                }
+                queue.addConnection(address, this, System.nanoTime());
+                scheduleBatch(0);
             }
         }
 

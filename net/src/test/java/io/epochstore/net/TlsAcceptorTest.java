@@ -8,7 +8,6 @@ import static io.epochstore.net.RpcFixture.assertFailure;
 import static io.epochstore.net.RpcFixture.createConfig;
 import static io.epochstore.net.RpcFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -28,7 +27,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,9 +38,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -70,9 +66,6 @@ class TlsAcceptorTest {
     private final ResourceStack resources = new ResourceStack("test");
     private final AtomicInteger startedCount = new AtomicInteger();
     private final BlockingQueue<SSLSession> serverSessions = new LinkedBlockingQueue<>();
-    private final AtomicBoolean isOverloaded = new AtomicBoolean();
-    private final List<Channel> acceptedChannels = new CopyOnWriteArrayList<>();
-    private TlsAcceptor acceptor;
     private TestAuthority authority;
     private Credentials serverCredentials;
     private ClientCredentials peerCredentials;
@@ -178,36 +171,6 @@ class TlsAcceptorTest {
     }
 
     @Test
-    void closesAbandonedConnectionsOfAnOverloadWithoutRegisteringThem() throws Exception {
-        assumeTrue(Epoll.isAvailable());
-        isOverloaded.set(true);
-        int port = startAcceptor();
-        List<Socket> sockets = openWaitingSockets(port);
-        assertThat(acceptedChannels).filteredOn(Channel::isRegistered).hasSizeLessThanOrEqualTo(MAX_HANDSHAKE_COUNT);
-        long startNanos = System.nanoTime();
-
-        for (Socket socket : sockets) {
-            socket.close();
-        }
-
-        waitUntil(() -> acceptedChannels.stream().noneMatch(Channel::isOpen));
-        assertThat(System.nanoTime() - startNanos).isLessThan(TlsAcceptor.SLOT_TIMEOUT_NANOS);
-        assertThat(startedCount).hasValueLessThanOrEqualTo(MAX_HANDSHAKE_COUNT);
-        connectTls(port);
-        assertThat(serverSessions).hasSize(1);
-    }
-
-    @Test
-    void closesDeferredConnectionsWhenItCloses() throws Exception {
-        isOverloaded.set(true);
-        openWaitingSockets(startAcceptor());
-
-        acceptor.close();
-
-        waitUntil(() -> acceptedChannels.stream().noneMatch(Channel::isOpen));
-    }
-
-    @Test
     void addressesTakeTurnsAndALateQueueServesItsNewest() {
         HandshakeQueue<Integer> queue = new HandshakeQueue<>();
         InetAddress busyAddress = InetAddress.ofLiteral("127.0.0.2");
@@ -217,12 +180,9 @@ class TlsAcceptorTest {
         assertThat(LongStream.of(0, 0, 0, TIMEOUT.toNanos()).mapToObj(queue::removeNext))
                 .containsExactly(0, 100, 1, 9);
 
-        assertThat(queue.isTooLong()).isFalse();
         queue.removeConnection(busyAddress, 2);
-        assertThat(queue.isTooLong()).isTrue();
         assertThat(Stream.generate(() -> queue.removeNext(0)).limit(6)).containsExactly(8, 7, 6, 5, 4, 3);
         IntStream.range(0, 2).forEach(index -> queue.addConnection(busyAddress, index, 0));
-        assertThat(queue.isTooLong()).isFalse();
         assertThat(queue.removeNext(0)).isZero();
     }
 
@@ -269,37 +229,24 @@ class TlsAcceptorTest {
 
     /** Starts a server that closes each connection after its handshake and one byte of the client. */
     private int startAcceptor() {
-        acceptor = resources.addResource(new TlsAcceptor(
+        TlsAcceptor acceptor = resources.addResource(new TlsAcceptor(
                 "tls",
                 () -> {
                     startedCount.incrementAndGet();
                     return serverCredentials.getRpcContext();
                 },
-                isOverloaded::get,
+                () -> false,
                 MAX_HANDSHAKE_COUNT));
         Consumer<Channel> onEstablished = channel -> channel.pipeline().addLast(new InputHolder(_ -> {
             serverSessions.add(channel.pipeline().get(SslHandler.class).engine().getSession());
             channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1])).addListener(_ -> channel.close());
         }));
-        ServerBootstrap bootstrap = ServerSockets.createBootstrap(fixture.serverLoop.getNettyLoop(), channel -> {
-            acceptor.acceptChannel(channel, onEstablished);
-            acceptedChannels.add(channel);
-        });
+        ServerBootstrap bootstrap = ServerSockets.createBootstrap(
+                fixture.serverLoop.getNettyLoop(), channel -> acceptor.acceptChannel(channel, onEstablished));
         return ((InetSocketAddress)
                         ServerSockets.bindChannel(bootstrap, new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
                                 .localAddress())
                 .getPort();
-    }
-
-    /** Opens more connections than there are slots, and waits until the server has accepted them. */
-    private List<Socket> openWaitingSockets(int port) throws Exception {
-        List<Socket> sockets = new ArrayList<>();
-        for (int index = 0; index < 3 * MAX_HANDSHAKE_COUNT; index++) {
-            sockets.add(resources.addResource(new Socket(InetAddress.ofLiteral(HOST), port)));
-            sockets.getLast().getOutputStream().write(INCOMPLETE_CLIENT_HELLO);
-        }
-        waitUntil(() -> acceptedChannels.size() == sockets.size() && startedCount.get() > 1);
-        return sockets;
     }
 
     private TlsConnection connectTls(int port) throws InterruptedException {

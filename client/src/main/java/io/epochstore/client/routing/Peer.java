@@ -39,7 +39,6 @@ public final class Peer {
     private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long MAX_READ_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
     private static final long SLOW_UPLOADS_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -58,7 +57,6 @@ public final class Peer {
     private boolean hasAnswered;
     private long lastAnswerNanos;
     private long meanLatencyNanos;
-    private long minLatencyNanos = Long.MAX_VALUE;
     private long backlogBytes;
     private long slowUploadsEndNanos;
 
@@ -140,11 +138,7 @@ public final class Peer {
             if (code != null && code != ErrorCode.STALE_EPOCH) {
                 window.recordFailure(byteCount);
             } else {
-                long latencyNanos = nowNanos - startNanos;
-                window.recordResponse(
-                        byteCount,
-                        latencyNanos,
-                        trafficClass == TrafficClass.SMALL_READ && isDelayingWrites(latencyNanos));
+                window.recordResponse(byteCount, nowNanos - startNanos);
             }
             handler.accept(response);
         });
@@ -197,14 +191,6 @@ public final class Peer {
         }
     }
 
-    /**
-     * A write passes through the node's loop several times, and a read once. So the queue that reads build there makes the
-     * writes' window shrink first, unless the reads yield. A slow disk delays no read, and a long link counts as no queue.
-     */
-    private boolean isDelayingWrites(long readLatencyNanos) {
-        return readLatencyNanos - minLatencyNanos > MAX_READ_QUEUEING_NANOS;
-    }
-
     private void observeResponse(Response response, long nowNanos) {
         if (response instanceof Failure failure && isConnectionFailure(failure.code())) {
             markImpaired();
@@ -217,7 +203,6 @@ public final class Peer {
     }
 
     private void recordLatency(long latencyNanos) {
-        minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
         HedgePolicy policy = router.getHedgePolicy();
         meanLatencyNanos += (policy.recordLatency(latencyNanos) - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
         if (meanLatencyNanos > policy.getDelayNanos()) {

@@ -109,10 +109,9 @@ public final class RequestWindow {
         }
     }
 
-    /** Releases the slots of an answered request. With {@code mustShrink}, the response counts as slow at any latency. */
-    void recordResponse(int byteCount, long latencyNanos, boolean mustShrink) {
-        changeLimit(
-                latencyNanos <= TARGET_LATENCY_NANOS && !mustShrink ? countSlots(byteCount) : -countSlots(byteCount));
+    /** Releases the slots of an answered request. */
+    void recordResponse(int byteCount, long latencyNanos) {
+        changeLimit(latencyNanos <= TARGET_LATENCY_NANOS ? countSlots(byteCount) : -countSlots(byteCount));
         if (!waiters.isEmpty()) {
             shedBacklog(loop.readNanos());
         }
