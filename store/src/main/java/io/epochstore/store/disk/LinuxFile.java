@@ -104,6 +104,10 @@ final class LinuxFile implements DiskFile {
 
     private final Path path;
     private final Set<LinuxFile> openFiles;
+
+    /** tmpfs refuses {@code RWF_NOWAIT}, and has no device to wait for. */
+    private final int nonBlockingReadFlags;
+
     private volatile int descriptor;
 
     /** The same file with {@code O_DIRECT}, opened by the first write that needs it. One thread writes at a time. */
@@ -113,7 +117,8 @@ final class LinuxFile implements DiskFile {
     private volatile @Nullable SharedChannel sharedChannel;
 
     /** The file is in {@code openFiles} until it is closed. */
-    LinuxFile(Path path, boolean isWritable, Set<LinuxFile> openFiles) throws IOException {
+    LinuxFile(Path path, boolean isWritable, boolean isInMemory, Set<LinuxFile> openFiles) throws IOException {
+        nonBlockingReadFlags = isInMemory ? 0 : RWF_NOWAIT;
         this.path = path;
         this.openFiles = openFiles;
         int flags = isWritable ? O_RDWR_CLOEXEC : O_RDONLY_CLOEXEC;
@@ -263,7 +268,7 @@ final class LinuxFile implements DiskFile {
 
     private boolean tryReadCachedPiece(Scratch scratch, MemorySegment buffer, long position, int length) {
         scratch.setVector(0, buffer.address(), length);
-        return LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, RWF_NOWAIT) == length;
+        return LibC.PREADV2.call(descriptor, scratch.structure.address(), 1, position, nonBlockingReadFlags) == length;
     }
 
     @Override

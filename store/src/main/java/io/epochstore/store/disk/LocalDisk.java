@@ -158,7 +158,9 @@ public final class LocalDisk implements Disk, Closeable {
 
     private DiskFile openExistingFile(String name, boolean isWritable) throws IOException {
         Path path = directory.resolve(name);
-        return isNative ? new LinuxFile(path, isWritable, openFiles) : new PortableFile(path, isWritable);
+        return isNative
+                ? new LinuxFile(path, isWritable, fileStore.type().equals("tmpfs"), openFiles)
+                : new PortableFile(path, isWritable);
     }
 
     /**
