@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             MicroCommand.class,
             OverloadCommand.class,
+            DiskCommand.class,
             ScheduleCommand.class,
             GenerateCommand.class,
             MergeCommand.class

@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 
 /** Merges the results of a run's generators, and applies the pass criteria. */
 public final class ReportBuilder {
-    static final int WINDOW_SECONDS = 5;
+    public static final int WINDOW_SECONDS = 5;
     static final double MAX_GET_P99_MS = 10;
-    static final double MAX_PUT_P99_MS = 25;
+    public static final double MAX_PUT_P99_MS = 25;
     static final double MAX_LATENCY_MS = 1000;
 
     private final List<GeneratorResult> results;
