@@ -152,6 +152,7 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.Put put -> writeHandler.handlePut(put, deadlineNanos, responder);
             case BlobRequest.Read read -> readHandler.handleRead(read, responder);
             case BlobRequest.ReportDamage report -> readHandler.handleDamageReport(report.digest(), responder);
+            case BlobRequest.ReportDownload _ -> responder.accept(Response.DONE);
             case BlobRequest.CheckDigests check -> existenceHandler.handleCheckDigests(check, responder);
             case BlobRequest.Commit commit -> writeHandler.handleCommit(commit, responder);
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);

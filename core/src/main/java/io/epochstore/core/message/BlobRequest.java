@@ -17,10 +17,16 @@ public sealed interface BlobRequest extends Request {
      *
      * @param isVerifiedByReader whether the node may send the bytes without verifying them. The reader compares them with
      *     the stored checksum or with the digest, and sends {@link ReportDamage} if they differ
+     * @param cachedBlobSize 0 to read the node's own copy. Otherwise the size of a hot blob, which any node may serve from its
+     *     cache, or fetch into it. Such an answer says nothing about saved copies
      */
     @Tag(10)
-    record Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader)
+    record Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader, long cachedBlobSize)
             implements BlobRequest {
+        public Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader) {
+            this(epoch, digest, offset, maxLength, isVerifiedByReader, 0);
+        }
+
         public Read(long epoch, Digest digest, long offset, int maxLength) {
             this(epoch, digest, offset, maxLength, false);
         }
@@ -131,6 +137,15 @@ public sealed interface BlobRequest extends Request {
      */
     @Tag(18)
     record ReportDamage(Digest digest) implements BlobRequest {}
+
+    /**
+     * Tells a replica that a download of a large blob begins, or has run for another {@link #INTERVAL_NANOS}. Answered by {@link
+     * Response.HotBlob} if further nodes should serve the blob, and otherwise by {@link Response.Done}.
+     */
+    @Tag(40)
+    record ReportDownload(Digest digest) implements BlobRequest {
+        public static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    }
 
     /**
      * Begins or resumes the upload of a blob that is larger than {@link Limits#CHUNK_BYTES}. Answered by {@link

@@ -114,6 +114,10 @@ public sealed interface Response {
     @Tag(16)
     record UploadWindow(long stagedOffset, long grantedOffset) implements Response {}
 
+    /** The blob has so many readers that {@code cacheCount} nodes should cache each of its chunks. */
+    @Tag(40)
+    record HotBlob(int cacheCount) implements Response {}
+
     /** One page for each cursor of the request, in order. */
     @Tag(20)
     record LogPages(long epoch, long incarnation, List<LogPage> pages) implements Response {}

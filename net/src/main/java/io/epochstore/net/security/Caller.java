@@ -136,6 +136,7 @@ public final class Caller {
                     BlobRequest.CheckDigests _,
                     BlobRequest.GetFreshEpoch _,
                     BlobRequest.ReportDamage _,
+                    BlobRequest.ReportDownload _,
                     Request.GetMap _,
                     Request.Ping _ -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
