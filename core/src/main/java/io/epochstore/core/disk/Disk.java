@@ -1,10 +1,30 @@
 package io.epochstore.core.disk;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** One flat directory. Every method may block, and may be called from any thread. */
+/**
+ * A root directory and one level of subdirectories, whose files are named {@code DIRECTORY/FILE}. Every method may block,
+ * and may be called from any thread.
+ */
 public interface Disk {
+    /** The name of the root directory. */
+    String ROOT = "";
+
+    /** Passes the name of each entry of a directory to {@code consumer}, in no particular order. Returns their count. */
+    long scanDirectory(String name, Consumer<String> consumer) throws IOException;
+
+    default List<String> listDirectory(String name) throws IOException {
+        List<String> names = new ArrayList<>();
+        scanDirectory(name, names::add);
+        return names;
+    }
+
+    /** Creates a subdirectory durably, unless it exists. */
+    void createDirectory(String name) throws IOException;
+
     /** Returns the names of all files, in no particular order. */
     List<String> listFiles() throws IOException;
 
@@ -17,11 +37,15 @@ public interface Disk {
     /** Renames a file atomically. */
     void renameFile(String name, String newName) throws IOException;
 
-    /** Deletes a file if it exists. Open handles stay usable. */
+    /** Deletes a file or an empty subdirectory if it exists. Open handles stay usable. */
     void deleteFile(String name) throws IOException;
 
-    /** Makes all earlier creations, renames and deletions durable. */
-    void syncDirectory() throws IOException;
+    /** Makes all earlier creations and deletions in a directory durable, and the renames into it. */
+    void syncDirectory(String name) throws IOException;
+
+    default void syncDirectory() throws IOException {
+        syncDirectory(ROOT);
+    }
 
     long getFreeBytes() throws IOException;
 

@@ -7,9 +7,10 @@ import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.MirroredFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,11 +63,34 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public List<String> listFiles() throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.map(path -> path.getFileName().toString()).toList();
-        } catch (UncheckedIOException e) {
-            throw new IOException("cannot list " + directory, e);
+        return listDirectory(ROOT);
+    }
+
+    @Override
+    public long scanDirectory(String name, Consumer<String> consumer) throws IOException {
+        long entryCount = 0;
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory.resolve(name))) {
+            for (Path path : paths) {
+                consumer.accept(path.getFileName().toString());
+                entryCount++;
+            }
+            return entryCount;
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("cannot list " + directory.resolve(name), e);
         }
+    }
+
+    @Override
+    public void createDirectory(String name) throws IOException {
+        if (Files.isDirectory(directory.resolve(name))) {
+            return;
+        }
+        try {
+            Files.createDirectory(directory.resolve(name));
+        } catch (IOException e) {
+            throw PortableFile.classifyFailure(e);
+        }
+        syncDirectory();
     }
 
     @Override
@@ -97,8 +121,8 @@ public final class LocalDisk implements Disk, Closeable {
     }
 
     @Override
-    public void syncDirectory() throws IOException {
-        try (FileChannel channel = awaitDescriptor(() -> PortableFile.openChannel(directory))) {
+    public void syncDirectory(String name) throws IOException {
+        try (FileChannel channel = awaitDescriptor(() -> PortableFile.openChannel(directory.resolve(name)))) {
             channel.force(true);
         }
     }
@@ -186,7 +210,7 @@ public final class LocalDisk implements Disk, Closeable {
                 || Files.exists(directory.resolve(new MirroredFile(this, FileNames.IDENTITY).getFileName(0)))) {
             return;
         }
-        for (String name : listFiles()) {
+        for (String name : listDirectory(ROOT)) {
             if (!FileNames.isAllowedBeforeFormat(name)) {
                 throw new IOException(
                         "%s is neither a node's data directory nor empty (it contains %s)".formatted(directory, name));

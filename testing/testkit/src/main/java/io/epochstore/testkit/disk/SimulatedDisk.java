@@ -13,14 +13,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An in-memory {@link Disk} with injectable faults, for one thread.
+ * An in-memory {@link Disk} with injectable faults, for one thread. Only listings and directory syncs may be concurrent.
  *
  * <p>After {@link #killProcess}, {@link #losePower} or {@link #restoreSnapshot}, the caller must drop the tasks of the
  * process that used the disk.
@@ -45,6 +49,10 @@ public final class SimulatedDisk implements Disk {
     /** A creation, deletion or rename, which a power loss keeps or drops independently of the others. */
     private record DirectoryChange(
             @Nullable String removedName, @Nullable String addedName, Inode inode) {
+        String getDirectoryName() {
+            return getParentName(Objects.requireNonNull(addedName == null ? removedName : addedName));
+        }
+
         void applyTo(Map<String, Inode> directory) {
             if (removedName != null) {
                 directory.remove(removedName, inode);
@@ -61,6 +69,7 @@ public final class SimulatedDisk implements Disk {
     private final RandomGenerator random;
     private final Map<String, Inode> files = new TreeMap<>();
     private final Map<String, Inode> durableFiles = new TreeMap<>();
+    private final Set<String> directoryNames = new TreeSet<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long operationsUntilHalt = Long.MAX_VALUE;
@@ -87,7 +96,7 @@ public final class SimulatedDisk implements Disk {
     /** Ends the process, changes the boot ID, and keeps, drops or tears each unsynced change at random. */
     public void losePower() {
         unsyncedChanges.removeIf(_ -> random.nextBoolean());
-        commitDirectory();
+        commitChanges(_ -> true);
         files.clear();
         files.putAll(durableFiles);
         files.values().forEach(inode -> inode.losePower(random));
@@ -236,6 +245,23 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public synchronized long scanDirectory(String name, Consumer<String> consumer) {
+        String prefix = name.equals(ROOT) ? "" : name + "/";
+        List<String> entryNames = Stream.concat(files.keySet().stream(), directoryNames.stream())
+                .filter(path -> path.startsWith(prefix))
+                .map(path -> path.substring(prefix.length()).split("/", 2)[0])
+                .distinct()
+                .toList();
+        entryNames.forEach(consumer);
+        return entryNames.size();
+    }
+
+    @Override
+    public void createDirectory(String name) {
+        directoryNames.add(name);
+    }
+
+    @Override
     public DiskFile openFile(String name) throws IOException {
         checkOpenable(name);
         return new OpenFile(name, false);
@@ -257,15 +283,22 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void deleteFile(String name) throws IOException {
+        directoryNames.remove(name);
         if (files.containsKey(name)) {
             modifyDirectory(new DirectoryChange(name, null, getInode(name)));
         }
     }
 
     @Override
-    public void syncDirectory() throws IOException {
+    public synchronized void syncDirectory(String name) throws IOException {
         countOperation();
-        commitDirectory();
+        // A rename from another directory cannot be durable without the file's creation there.
+        List<Inode> inodes = unsyncedChanges.stream()
+                .filter(change -> change.getDirectoryName().equals(name))
+                .map(DirectoryChange::inode)
+                .toList();
+        commitChanges(change -> change.getDirectoryName().equals(name)
+                || (change.removedName() == null && inodes.contains(change.inode())));
     }
 
     @Override
@@ -308,9 +341,13 @@ public final class SimulatedDisk implements Disk {
         unsyncedChanges.add(change);
     }
 
-    private void commitDirectory() {
-        unsyncedChanges.forEach(change -> change.applyTo(durableFiles));
-        unsyncedChanges.clear();
+    private void commitChanges(Predicate<DirectoryChange> filter) {
+        unsyncedChanges.stream().filter(filter).forEach(change -> change.applyTo(durableFiles));
+        unsyncedChanges.removeIf(filter);
+    }
+
+    private static String getParentName(String name) {
+        return name.substring(0, Math.max(0, name.indexOf('/')));
     }
 
     private void countOperation() throws IOException {
