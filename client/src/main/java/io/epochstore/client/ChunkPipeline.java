@@ -2,10 +2,10 @@ package io.epochstore.client;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.runtime.ChunkHasher;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class ChunkPipeline {
 
     private final OperationContext context;
     private final BlobSource source;
-    private final @Nullable ChunkHasher hasher;
+    private final @Nullable BiConsumer<Payload, Runnable> hasher;
     private final ChunkSink sink;
     private final ChunkBudget budget;
     private final int maxPendingWrites;
@@ -59,7 +59,7 @@ final class ChunkPipeline {
     ChunkPipeline(
             OperationContext context,
             BlobSource source,
-            @Nullable ChunkHasher hasher,
+            @Nullable BiConsumer<Payload, Runnable> hasher,
             ChunkSink sink,
             ChunkBudget budget,
             int maxPendingWrites) {
@@ -175,7 +175,7 @@ final class ChunkPipeline {
             }
             if (slot.stage == Stage.READ && previousStage.compareTo(Stage.HASHING) >= 0) {
                 slot.stage = Stage.HASHING;
-                Objects.requireNonNull(hasher).addChunk(slot.content, () -> setStage(slot, Stage.HASHED));
+                Objects.requireNonNull(hasher).accept(slot.content, () -> setStage(slot, Stage.HASHED));
             } else if (slot.stage == Stage.HASHED
                     && previousStage.compareTo(Stage.WRITING) >= 0
                     && pendingWriteCount < maxPendingWrites) {

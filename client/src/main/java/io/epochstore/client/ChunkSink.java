@@ -1,7 +1,9 @@
 package io.epochstore.client;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.runtime.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,16 @@ public interface ChunkSink {
     /** Returns the budget that the download's chunks are charged to, or null for the client's own. Called once. */
     default @Nullable ChunkBudget findBudget() {
         return null;
+    }
+
+    /** Returns the cache that the download reads first, or null. Called once. */
+    default @Nullable LocalCache findCache() {
+        return null;
+    }
+
+    /** Returns the verifier of one attempt to download a whole large blob. */
+    default DownloadVerifier createVerifier(EventLoop loop, Digest digest) {
+        return DownloadVerifier.createHashing(loop, digest);
     }
 
     /**

@@ -6,10 +6,8 @@ import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.runtime.ChunkHasher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +22,7 @@ final class Download {
     private final BlobRange range;
     private final ChunkSink sink;
     private final ChunkBudget budget;
+    private final @Nullable LocalCache cache;
     private final Consumer<GetResult> callback;
 
     /** The node at which each attempt began. */
@@ -42,12 +41,18 @@ final class Download {
         this.range = range;
         this.sink = sink;
         this.callback = callback;
+        cache = sink.findCache();
         ChunkBudget sinkBudget = sink.findBudget();
         budget = sinkBudget != null ? sinkBudget : context.readPacer.limitBudget(context.readAhead.createBudget());
         needsPermit = sinkBudget == null && sink.canRestart();
     }
 
     void start() {
+        long cachedSize = cache == null ? LocalCache.NOT_CACHED : cache.findBlobSize(range.offset());
+        if (cachedSize != LocalCache.NOT_CACHED) {
+            handleFirstResult(new GetResult.Found(cachedSize, Payload.EMPTY), null);
+            return;
+        }
         int reservedBytes = range.isUnbounded() && context.sizePredictor.expectsLargeBlob()
                 ? budget.reserveChunk(Limits.CHUNK_BYTES, false)
                 : 0;
@@ -73,7 +78,7 @@ final class Download {
         sink.beginBlob(size);
         long length = range.getLength(size);
         if (size > Limits.MAX_INLINE_BYTES) {
-            ClusterSource source = createSource(Objects.requireNonNull(holder), chooseFirstCheck());
+            ClusterSource source = createSource(holder, chooseFirstCheck());
             source.lendFirstChunk(content, () -> awaitCapacity(source));
         } else if (length == 0 || context.abortError != null) {
             finish(context.abortError);
@@ -93,8 +98,10 @@ final class Download {
         return sink.canRestart() ? ClusterSource.Check.NONE : ClusterSource.Check.EVERY_RECORD;
     }
 
-    private ClusterSource createSource(Peer holder, ClusterSource.Check check) {
-        triedPeers.add(holder);
+    private ClusterSource createSource(@Nullable Peer holder, ClusterSource.Check check) {
+        if (holder != null) {
+            triedPeers.add(holder);
+        }
         return new ClusterSource(context, range.digest(), size, holder, check);
     }
 
@@ -104,31 +111,44 @@ final class Download {
                 finish(error);
             } else if (needsPermit) {
                 permit = context.downloads.createPermit(range.getLength(size), 1);
-                permit.acquire(() -> startAttempt(source));
+                permit.acquire(() -> startAttempt(source, addCache(source)));
             } else {
-                startAttempt(source);
+                startAttempt(source, addCache(source));
             }
         });
     }
 
-    private void startAttempt(ClusterSource source) {
-        ChunkHasher hasher = isHashed() ? new ChunkHasher(context.loop) : null;
-        ChunkSink target = sink;
-        if (hasher != null) {
-            target =
-                    (Payload content, Consumer<@Nullable Failed> written) -> writeHashedChunk(hasher, content, written);
+    /** Other nodes' caches serve only a download that the digest verifies. */
+    private BlobSource addCache(ClusterSource replicas) {
+        if (cache != null) {
+            return cache.wrapSource(replicas);
         }
-        new ChunkPipeline(context, source, hasher, target, budget, 1)
+        return isHashed() && size > RemoteCacheSource.STRIPE_BYTES
+                ? new RemoteCacheSource(context, range.digest(), replicas, triedPeers.getFirst())
+                : replicas;
+    }
+
+    /** Reads from {@code source}, which is {@code replicas} or a cache in front of them. */
+    private void startAttempt(ClusterSource replicas, BlobSource source) {
+        DownloadVerifier verifier = isHashed() ? sink.createVerifier(context.loop, range.digest()) : null;
+        ChunkSink target = sink;
+        if (verifier != null) {
+            target = (Payload content, Consumer<@Nullable Failed> written) ->
+                    writeHashedChunk(verifier, content, written);
+        }
+        new ChunkPipeline(context, source, verifier == null ? null : verifier::addChunk, target, budget, 1)
                 .start(range.offset(), range.offset() + range.getLength(size), error -> {
-                    if (!hasDigestMismatch || !tryOtherReplica(source)) {
+                    if (hasDigestMismatch && source instanceof RemoteCacheSource caches) {
+                        caches.reportDamage();
+                    }
+                    if (!hasDigestMismatch || !tryOtherReplica(replicas)) {
                         finish(error);
                     }
                 });
     }
 
-    private void writeHashedChunk(ChunkHasher hasher, Payload content, Consumer<@Nullable Failed> written) {
-        if (writtenBytes + content.getLength() == size
-                && !hasher.computeDigest().equals(range.digest())) {
+    private void writeHashedChunk(DownloadVerifier verifier, Payload content, Consumer<@Nullable Failed> written) {
+        if (writtenBytes + content.getLength() == size && !verifier.verifyBlob()) {
             hasDigestMismatch = true;
             written.accept(new Failed(
                     ErrorCode.DAMAGED_COPY, "the downloaded content does not match digest=" + range.digest()));
@@ -142,6 +162,9 @@ final class Download {
     private boolean tryOtherReplica(ClusterSource failedSource) {
         hasDigestMismatch = false;
         failedSource.reportDamage();
+        if (cache != null) {
+            cache.discardChunks();
+        }
         Peer peer = findUntriedPeer();
         if (peer == null || (writtenBytes > 0 && !sink.canRestart())) {
             return false;
@@ -151,7 +174,8 @@ final class Download {
             sink.restart();
         }
         context.readFailoverCount++;
-        startAttempt(createSource(peer, ClusterSource.Check.EVERY_READ));
+        ClusterSource source = createSource(peer, ClusterSource.Check.EVERY_READ);
+        startAttempt(source, source);
         return true;
     }
 

@@ -1,16 +1,23 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client protocol on one {@link EventLoop}, with callbacks. Applications use {@link EpochstoreClient}; the HTTP gateway,
@@ -140,6 +147,29 @@ public final class ProtocolClient {
         stream(digest, offset, maxLength, new CopyingSink(sink), callback);
     }
 
+    /**
+     * Reads one chunk of a blob of {@code size} bytes, and verifies it by its stored checksum. Consecutive chunks come from
+     * different replicas, unless one is in this process.
+     */
+    public void readChunk(Digest digest, long size, int chunkIndex, Consumer<ChunkResult> callback) {
+        Route route = context.router.findRoute(digest);
+        Peer holder =
+                route == null ? null : route.getPeer(chooseMember(route, Route.getPrimaryIndex(digest) + chunkIndex));
+        long offset = (long) chunkIndex * Limits.CHUNK_BYTES;
+        new ClusterSource(context, digest, size, holder, ClusterSource.Check.EVERY_READ)
+                .readChunk(offset, (int) Math.min(Limits.CHUNK_BYTES, size - offset), callback);
+    }
+
+    /** Returns the responsive replica at which a read would begin, or null. It may lack the blob. */
+    public @Nullable NodeInfo findReplica(Digest digest) {
+        Route route = context.router.findRoute(digest);
+        if (route == null) {
+            return null;
+        }
+        int index = chooseMember(route, Route.getPrimaryIndex(digest));
+        return route.isAvoided(index) ? null : route.getNode(index);
+    }
+
     /** An existence check by {@link Evidence#INDEX}. */
     public void findMissing(List<Digest> digests, Consumer<ExistenceResult> callback) {
         findMissing(digests, Evidence.INDEX, callback);
@@ -164,6 +194,15 @@ public final class ProtocolClient {
     /** Whether a source is reading a chunk, whose buffer only the loop can release. */
     boolean hasPendingChunkReads() {
         return context.pendingChunkReadCount > 0;
+    }
+
+    /** Returns the first of the likeliest holders, beginning at the member in this process or else at {@code startIndex}. */
+    private static int chooseMember(Route route, int startIndex) {
+        int firstIndex = route.getLocalIndex() < 0 ? startIndex : route.getLocalIndex();
+        return IntStream.range(firstIndex, firstIndex + ReplicaSet.SIZE)
+                .mapToObj(index -> index % ReplicaSet.SIZE)
+                .min(Comparator.comparing(route::isAvoided).thenComparing(route::getRank))
+                .orElseThrow();
     }
 
     private void startWrite(Digest digest, BlobSource source, Consumer<PutResult> callback) {

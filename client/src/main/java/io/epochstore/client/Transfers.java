@@ -46,7 +46,7 @@ final class Transfers {
             new ChunkPipeline(
                             context,
                             source,
-                            hasher,
+                            hasher::addChunk,
                             (_, written) -> written.accept(null),
                             context.readAhead.createBudget(),
                             1)

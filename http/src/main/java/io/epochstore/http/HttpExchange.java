@@ -88,6 +88,9 @@ public final class HttpExchange {
     }
 
     public @Nullable String findQueryParameter(String name) {
+        if (request.uri().indexOf('?') < 0) {
+            return null;
+        }
         List<String> values =
                 decodeUri(request.uri(), QueryStringDecoder::parameters).get(name);
         return values == null ? null : values.getLast();

@@ -15,8 +15,9 @@ public final class LoadOptions {
 
     @Option(
             names = "--protocol",
-            paramLabel = "native|forwarding|http",
-            description = "The Java client, the same with write forwarding, or the HTTP API (default: native).")
+            paramLabel = "native|forwarding|http|http-replica",
+            description =
+                    "The Java client, the same with write forwarding, or the HTTP API at any node or at a replica (default: native).")
     private String protocol = "native";
 
     @Option(
@@ -55,14 +56,14 @@ public final class LoadOptions {
         return Arrays.stream(Protocol.values())
                 .filter(candidate -> candidate.getKey().equalsIgnoreCase(protocol))
                 .findFirst()
-                .orElseThrow(
-                        () -> new BenchException("--protocol is '%s', expected native, forwarding or http", protocol));
+                .orElseThrow(() -> new BenchException(
+                        "--protocol is '%s', expected native, forwarding, http or http-replica", protocol));
     }
 
     /** Chooses fewer instances for a rate that does not need all, since each sends its own packets to every node. */
     public int chooseInstanceCount(int cpuCount, int clientCount, double peakOpsPerSecond) {
         int maxCount = chooseInstanceCount(cpuCount, clientCount);
-        if (instanceCount != null || getProtocol() == Protocol.HTTP) {
+        if (instanceCount != null || getProtocol().isHttp()) {
             return maxCount;
         }
         int neededCount = (int) Math.ceil(peakOpsPerSecond / OPS_PER_SECOND_PER_INSTANCE);

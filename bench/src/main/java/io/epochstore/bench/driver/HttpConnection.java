@@ -4,7 +4,6 @@ import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.core.Limits;
 import io.epochstore.net.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -32,7 +31,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         BlobContent findStreamedBody();
 
-        void acceptBody(int status, byte[] bytes);
+        void acceptBody(int status, ByteBuf bytes);
 
         void finishResponse(int status);
 
@@ -127,7 +126,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             isKeepAlive = HttpUtil.isKeepAlive(response);
         }
         if (message instanceof HttpContent chunk && chunk.content().isReadable()) {
-            activeExchange.acceptBody(status, ByteBufUtil.getBytes(chunk.content()));
+            activeExchange.acceptBody(status, chunk.content());
         }
         if (message instanceof LastHttpContent) {
             exchange = null;

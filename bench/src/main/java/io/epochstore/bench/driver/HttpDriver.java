@@ -5,7 +5,10 @@ import io.epochstore.admin.api.ErrorResponse;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.common.Json;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.net.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -45,6 +49,7 @@ public final class HttpDriver implements BlobDriver {
     private final Deque<Call> waitingCalls = new ArrayDeque<>();
     private final LagLimiter lagLimiter = new LagLimiter();
     private final long extraTimeoutNanos;
+    private @Nullable Function<Digest, String> firstUrlChooser;
     private int activeCount;
     private long retryCount;
 
@@ -66,23 +71,28 @@ public final class HttpDriver implements BlobDriver {
         this.authorization = credentials == null ? null : credentials.getAuthorizationHeader();
     }
 
+    /** Has {@code chooser} select the node for the first attempt of each PUT and GET. */
+    public void setFirstUrlChooser(Function<Digest, String> chooser) {
+        firstUrlChooser = chooser;
+    }
+
     @Override
     public void putBytes(Digest digest, byte[] bytes, Consumer<Reply> handler) {
-        Call call = new Call(HttpMethod.PUT, "/cas/" + digest, bytes.length, handler);
+        Call call = new Call(HttpMethod.PUT, digest, bytes.length, handler);
         call.requestBody = bytes;
         submitCall(call);
     }
 
     @Override
     public void putStream(Digest digest, BlobContent content, Consumer<Reply> handler) {
-        Call call = new Call(HttpMethod.PUT, "/cas/" + digest, content.size(), handler);
+        Call call = new Call(HttpMethod.PUT, digest, content.size(), handler);
         call.streamedBody = content;
         submitCall(call);
     }
 
     @Override
     public void getBlob(Digest digest, ContentVerifier verifier, Consumer<Reply> handler) {
-        Call call = new Call(HttpMethod.GET, "/cas/" + digest, verifier.getExpectedSize(), handler);
+        Call call = new Call(HttpMethod.GET, digest, verifier.getExpectedSize(), handler);
         call.verifier = verifier;
         submitCall(call);
     }
@@ -91,7 +101,7 @@ public final class HttpDriver implements BlobDriver {
     public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
         byte[] json = Json.MAPPER.writeValueAsBytes(
                 Map.of("digests", digests.stream().map(Digest::toString).toList()));
-        Call call = new Call(HttpMethod.POST, "/v1/find-missing", json.length, handler);
+        Call call = new Call(HttpMethod.POST, null, json.length, handler);
         call.requestBody = json;
         submitCall(call);
     }
@@ -127,7 +137,10 @@ public final class HttpDriver implements BlobDriver {
     /** One operation, through all of its attempts. */
     private final class Call implements HttpConnection.Exchange {
         private final HttpMethod method;
-        private final String path;
+
+        /** Null for an existence check. */
+        private final @Nullable Digest digest;
+
         private final long size;
         private final long submitNanos = loop.readNanos();
         private final long deadlineNanos;
@@ -140,9 +153,9 @@ public final class HttpDriver implements BlobDriver {
         private int attemptCount;
         private long lagNanos;
 
-        Call(HttpMethod method, String path, long size, Consumer<Reply> handler) {
+        Call(HttpMethod method, @Nullable Digest digest, long size, Consumer<Reply> handler) {
             this.method = method;
-            this.path = path;
+            this.digest = digest;
             this.size = size;
             this.deadlineNanos = submitNanos + BlobDriver.computeTimeoutNanos(size) + extraTimeoutNanos;
             this.handler = handler;
@@ -150,7 +163,9 @@ public final class HttpDriver implements BlobDriver {
 
         void startAttempt() {
             long remainingNanos = deadlineNanos - loop.readNanos();
-            gateway = gateways.chooseGateway();
+            gateway = attemptCount == 0 && digest != null && firstUrlChooser != null
+                    ? gateways.getGateway(firstUrlChooser.apply(digest))
+                    : gateways.chooseGateway();
             attemptCount++;
             if (gateway == null || remainingNanos <= 0) {
                 retryOrFail(new Reply.Failed("UNREACHABLE", "no node or connection was available"));
@@ -171,6 +186,7 @@ public final class HttpDriver implements BlobDriver {
 
         @Override
         public HttpRequest createRequest() {
+            String path = digest == null ? "/v1/find-missing" : "/cas/" + digest;
             HttpRequest request = streamedBody != null
                     ? new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path)
                     : new DefaultFullHttpRequest(
@@ -195,11 +211,11 @@ public final class HttpDriver implements BlobDriver {
         }
 
         @Override
-        public void acceptBody(int status, byte[] bytes) {
+        public void acceptBody(int status, ByteBuf bytes) {
             if (verifier != null && status == 200) {
-                verifier.acceptBytes(bytes);
+                verifier.acceptPayload(new Payload(List.of(bytes)));
             } else {
-                responseBody.writeBytes(bytes);
+                responseBody.writeBytes(ByteBufUtil.getBytes(bytes));
             }
         }
 

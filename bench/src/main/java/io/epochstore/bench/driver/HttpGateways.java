@@ -50,10 +50,7 @@ final class HttpGateways {
     /** Returns the gateway for the next attempt, or null if no node is available. */
     @Nullable
     Gateway chooseGateway() {
-        if (!isSweepScheduled) {
-            updateGateways();
-            scheduleSweep();
-        }
+        startSweeps();
         if (gateways.size() <= 1) {
             return gateways.isEmpty() ? null : gateways.getFirst();
         }
@@ -61,6 +58,18 @@ final class HttpGateways {
         Gateway first = gateways.get(index);
         Gateway second = gateways.get((index + loop.getRandom().nextInt(1, gateways.size())) % gateways.size());
         return first.activeCount <= second.activeCount ? first : second;
+    }
+
+    Gateway getGateway(String url) {
+        startSweeps();
+        return gatewaysByUrl.computeIfAbsent(url, Gateway::new);
+    }
+
+    private void startSweeps() {
+        if (!isSweepScheduled) {
+            updateGateways();
+            scheduleSweep();
+        }
     }
 
     private void scheduleSweep() {

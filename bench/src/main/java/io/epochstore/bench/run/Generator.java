@@ -9,7 +9,9 @@ import io.epochstore.bench.event.LocalFaults;
 import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.load.Share;
 import io.epochstore.client.ClientConfig;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
 import java.time.Duration;
@@ -75,13 +77,29 @@ public final class Generator implements AutoCloseable {
         loops.add(loop);
         Transport transport =
                 access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
-        BlobDriver driver = protocol == Protocol.HTTP
-                ? new HttpDriver(loop, () -> listGatewayUrls(index), access.credentials(), null, Duration.ZERO)
+        BlobDriver driver = protocol.isHttp()
+                ? createHttpDriver(loop, index)
                 : new NativeDriver(
                         loop,
                         transport,
                         new ClientConfig(access.seeds()).withWriteForwarding(protocol == Protocol.FORWARDING));
         return new ClientInstance(index, loop, driver, transport);
+    }
+
+    private HttpDriver createHttpDriver(NettyEventLoop loop, int instanceIndex) {
+        var driver =
+                new HttpDriver(loop, () -> listGatewayUrls(instanceIndex), access.credentials(), null, Duration.ZERO);
+        if (protocol == Protocol.HTTP_REPLICA) {
+            driver.setFirstUrlChooser(digest -> {
+                ClusterMap map = observer.getMap();
+                List<Integer> nodeIds =
+                        map.getAssignment(map.getPartition(digest)).listAssignedNodeIds();
+                return map.getNode(nodeIds.get(loop.getRandom().nextInt(ReplicaSet.SIZE)))
+                        .profile()
+                        .httpUrl();
+            });
+        }
+        return driver;
     }
 
     /** A local partition leaves the HTTP ports open, so an instance keeps to the nodes on its own side by itself. */

@@ -158,7 +158,7 @@ public final class Router {
         mapListener.run();
     }
 
-    private Peer getPeer(NodeInfo node) {
+    public Peer getPeer(NodeInfo node) {
         Peer peer = peersById.get(node.id());
         if (peer == null || !peer.getEndpoint().equals(node.endpoint())) {
             peer = new Peer(this, loop, transport, node.id(), node.endpoint());

@@ -19,11 +19,15 @@ import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.ChunkCache;
+import io.epochstore.node.service.FingerprintTable;
+import io.epochstore.node.service.SharedResources;
 import io.epochstore.node.service.SpoolDirectory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +40,12 @@ import java.util.stream.IntStream;
 public final class Gateway implements AutoCloseable {
     static final AsciiString EPOCH_HEADER = AsciiString.cached("Epochstore-Epoch");
 
+    /**
+     * The timeout of a load into the cache. A client hedges after at most a tenth of its timeout, and the default would have it
+     * fetch each chunk three times from replicas whose links are saturated.
+     */
+    private static final Duration CACHE_LOAD_TIMEOUT = Duration.ofSeconds(30);
+
     private record Shard(NettyEventLoop loop, ProtocolClient client) {}
 
     private final GatewayConfig config;
@@ -45,7 +55,7 @@ public final class Gateway implements AutoCloseable {
     private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RequestCounters counters = new RequestCounters();
     private final List<Shard> shards = new ArrayList<>();
-    private final SpoolDirectory spool;
+    private final SharedResources resources;
     private final StatusHandler status;
     private final HttpServer server;
 
@@ -61,7 +71,8 @@ public final class Gateway implements AutoCloseable {
         this.replica = replica;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         limits = GatewayLimits.computeLimits(config.heapBytes(), config.threadCount());
-        spool = SpoolDirectory.open(config.spoolDirectory());
+        resources =
+                new SharedResources(SpoolDirectory.open(config.spoolDirectory()), startCache(), new FingerprintTable());
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();
@@ -87,6 +98,10 @@ public final class Gateway implements AutoCloseable {
                 + NetUtil.toSocketAddressString(config.nodeEndpoint().host(), server.getPort());
     }
 
+    public ChunkCache getChunkCache() {
+        return resources.chunks();
+    }
+
     /** Passes a map of the node to the clients, which then need not fetch it. May be called from any thread. */
     public void adoptMap(ClusterMap map) {
         shards.forEach(shard -> shard.loop().execute(() -> shard.client().adoptMap(map)));
@@ -99,7 +114,26 @@ public final class Gateway implements AutoCloseable {
         closeLoops();
     }
 
+    private ChunkCache startCache() {
+        Shard shard = startShard("cache", true, CACHE_LOAD_TIMEOUT);
+        NettyEventLoop loop = shard.loop();
+        var cache = new ChunkCache(
+                limits.cacheBytes(),
+                (digest, size, index, callback) ->
+                        loop.execute(() -> shard.client().readChunk(digest, size, index, callback)));
+        loop.execute(() -> loop.scheduleRepeating(ChunkCache.EXPIRY_NANOS, () -> cache.expireChunks(loop.readNanos())));
+        return cache;
+    }
+
     private HttpServer.Worker startWorker(String threadName, boolean isBulk) {
+        Shard shard = startShard(threadName, isBulk, ClientConfig.DEFAULT_TIMEOUT);
+        NettyEventLoop loop = shard.loop();
+        var service = new BlobService(
+                loop, shard.client(), resources, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
+        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service), service.getBudget());
+    }
+
+    private Shard startShard(String threadName, boolean isBulk, Duration timeout) {
         Endpoint endpoint = config.nodeEndpoint();
         var loop = new NettyEventLoop(endpoint.name() + "-" + threadName, uncaughtExceptionHandler);
         loop.lowerHelperPriority();
@@ -111,14 +145,12 @@ public final class Gateway implements AutoCloseable {
         var client = new ProtocolClient(
                 loop,
                 new LocalReadTransport(loop, transport, endpoint, replica),
-                new ClientConfig(List.of(endpoint))
+                new ClientConfig(List.of(endpoint), timeout, ClientConfig.DEFAULT_MAX_OPERATION_COUNT, false)
                         .withLocalNode(endpoint.name())
                         .withMaxChunkCount(limits.maxChunkCount()),
                 monitor::isSuspected);
         shards.add(new Shard(loop, client));
-        var service = new BlobService(
-                loop, client, spool, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
-        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service), service.getBudget());
+        return shards.getLast();
     }
 
     private Router createRouter(NettyEventLoop loop, BlobService service) {
@@ -127,13 +159,16 @@ public final class Gateway implements AutoCloseable {
         var downloads = new DownloadHandler(service, config.credentials() != null);
         var uploads = new UploadHandler(loop, service);
         var findMissing = new FindMissingHandler(loop, service);
-        var lfs = new LfsBatchHandler(service, writePolicy, config.getScheme());
+        var lfs = new LfsBatchHandler(service, writePolicy, config.getScheme(), null);
+        var replicaUrls = new ReplicaUrls(service, config.nodeEndpoint().name());
+        var directLfs = new LfsBatchHandler(service, writePolicy, config.getScheme(), replicaUrls);
         return new Router()
-                .addRoute(GET, "/cas/{digest}", readPolicy, 0, downloads)
-                .addStreamingRoute(PUT, "/cas/{digest}", writePolicy, uploads::handlePut)
+                .addRoute(GET, "/cas/{digest}", readPolicy, 0, replicaUrls.addRedirect(downloads))
+                .addStreamingRoute(PUT, "/cas/{digest}", writePolicy, replicaUrls.addRedirect(uploads::handlePut))
                 .addStreamingRoute(POST, "/cas", writePolicy, uploads::handlePost)
                 .addRoute(POST, "/v1/find-missing", readPolicy, FindMissingHandler.MAX_BODY_BYTES, findMissing)
                 .addRoute(POST, "/lfs/objects/batch", readPolicy, LfsBatchHandler.MAX_BODY_BYTES, lfs)
+                .addRoute(POST, "/lfs/direct/objects/batch", readPolicy, LfsBatchHandler.MAX_BODY_BYTES, directLfs)
                 .addRoute(GET, "/v1/node", readPolicy, status::handleNode)
                 .addControlRoute("/healthz", AccessPolicy.PUBLIC, status::handleHealth)
                 .addControlRoute("/readyz", AccessPolicy.PUBLIC, status::handleReadiness)
@@ -158,5 +193,6 @@ public final class Gateway implements AutoCloseable {
 
     private void closeLoops() {
         shards.forEach(shard -> shard.loop().close());
+        resources.chunks().close();
     }
 }

@@ -8,9 +8,15 @@ import io.epochstore.core.Limits;
  * @param requestLoopBytes the memory budget of each loop that serves small requests
  * @param bulkLoopBytes that of each loop that serves large transfers
  * @param maxChunkCount the chunks that each bulk loop may be sending to replicas
+ * @param cacheBytes the capacity of the cache of hot large blobs
  */
 record GatewayLimits(
-        int maxConnectionCount, long requestLoopBytes, int bulkLoopCount, long bulkLoopBytes, int maxChunkCount) {
+        int maxConnectionCount,
+        long requestLoopBytes,
+        int bulkLoopCount,
+        long bulkLoopBytes,
+        int maxChunkCount,
+        long cacheBytes) {
     /** Covers the objects of a connection, with its TLS session. */
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
 
@@ -30,6 +36,7 @@ record GatewayLimits(
                 heapBytes / 8 / threadCount,
                 bulkLoopCount,
                 bulkBytes / bulkLoopCount,
-                Math.clamp(heapBytes / 12 / bulkLoopCount / Limits.CHUNK_BYTES, MIN_CHUNK_COUNT, Integer.MAX_VALUE));
+                Math.clamp(heapBytes / 12 / bulkLoopCount / Limits.CHUNK_BYTES, MIN_CHUNK_COUNT, Integer.MAX_VALUE),
+                heapBytes / 8);
     }
 }

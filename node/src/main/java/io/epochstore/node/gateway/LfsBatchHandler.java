@@ -29,8 +29,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Git LFS batch API. An object's ID is the SHA-256 of its content, so its transfer is a plain {@code PUT} or {@code GET}
  * of {@code /cas/SHA256}, and the server keeps no state.
+ *
+ * @param replicaUrls null if transfers use the URL by which the client reached this node
  */
-record LfsBatchHandler(BlobService service, AccessPolicy writePolicy, String scheme) implements HttpHandler {
+record LfsBatchHandler(
+        BlobService service,
+        AccessPolicy writePolicy,
+        String scheme,
+        @Nullable ReplicaUrls replicaUrls) implements HttpHandler {
     static final int MAX_BODY_BYTES = 256 << 10;
 
     /** The client sends 100 unless it is configured otherwise. */
@@ -76,7 +82,8 @@ record LfsBatchHandler(BlobService service, AccessPolicy writePolicy, String sch
     public void handleExchange(HttpExchange exchange) {
         BatchRequest request = Json.parseExtensibleRequest(exchange.getBody(), BatchRequest.class);
         List<Pointer> pointers = validateRequest(request);
-        Batch batch = new Batch(exchange, PublicUrls.getBaseUrl(exchange, scheme), pointers);
+        String ownUrl = PublicUrls.getBaseUrl(exchange, scheme);
+        Batch batch = new Batch(exchange, digest -> chooseBaseUrl(digest, ownUrl), pointers);
         List<Digest> digests = pointers.stream()
                 .filter(Pointer::isValid)
                 .map(Pointer::getDigest)
@@ -92,6 +99,10 @@ record LfsBatchHandler(BlobService service, AccessPolicy writePolicy, String sch
                 throw createUnprocessable(
                         "invalid operation '%s', expected upload or download".formatted(request.operation()));
         }
+    }
+
+    private String chooseBaseUrl(Digest digest, String ownUrl) {
+        return replicaUrls == null ? ownUrl : Objects.requireNonNullElse(replicaUrls.findBaseUrl(digest), ownUrl);
     }
 
     /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */
@@ -154,12 +165,12 @@ record LfsBatchHandler(BlobService service, AccessPolicy writePolicy, String sch
         return new ObjectResponse(pointer.oid(), pointer.size(), true, null, new ObjectError(code, message));
     }
 
-    private record Batch(HttpExchange exchange, String baseUrl, List<Pointer> pointers) {
+    private record Batch(HttpExchange exchange, Function<Digest, String> baseUrls, List<Pointer> pointers) {
         /** The transfer uses the credential of the batch request, so the client looks up no other. */
         ObjectResponse createAction(Pointer pointer, String operation) {
             String authorization = exchange.findHeader(HttpHeaderNames.AUTHORIZATION);
             Action action = new Action(
-                    baseUrl + "/cas/" + pointer.getDigest(),
+                    baseUrls.apply(pointer.getDigest()) + "/cas/" + pointer.getDigest(),
                     authorization == null ? Map.of() : Map.of("Authorization", authorization));
             return new ObjectResponse(pointer.oid(), pointer.size(), true, Map.of(operation, action), null);
         }

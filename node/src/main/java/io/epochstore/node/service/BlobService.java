@@ -10,12 +10,14 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads, writes and existence checks for the clients that one event loop serves, whatever their protocol. Every method and
@@ -28,6 +30,8 @@ public final class BlobService {
     final EventLoop loop;
     final ProtocolClient client;
     final SpoolDirectory spool;
+    final ChunkCache chunks;
+    final FingerprintTable fingerprints;
 
     private final long memoryBytes;
     private final MemoryBudget budget;
@@ -41,10 +45,16 @@ public final class BlobService {
      * @param expectsLargeBlobs whether a download may fetch a whole chunk before it knows the size, which saves a round trip
      */
     public BlobService(
-            EventLoop loop, ProtocolClient client, SpoolDirectory spool, long memoryBytes, boolean expectsLargeBlobs) {
+            EventLoop loop,
+            ProtocolClient client,
+            SharedResources resources,
+            long memoryBytes,
+            boolean expectsLargeBlobs) {
         this.loop = loop;
         this.client = client;
-        this.spool = spool;
+        spool = resources.spool();
+        chunks = resources.chunks();
+        fingerprints = resources.fingerprints();
         this.memoryBytes = memoryBytes;
         this.expectsLargeBlobs = expectsLargeBlobs;
         budget = new MemoryBudget(memoryBytes);
@@ -58,6 +68,11 @@ public final class BlobService {
     /** See {@link ProtocolClient#getSize}. */
     public void readSize(Digest digest, Consumer<GetResult> callback) {
         client.getSize(digest, callback);
+    }
+
+    /** See {@link ProtocolClient#findReplica}. */
+    public @Nullable NodeInfo findReplica(Digest digest) {
+        return client.findReplica(digest);
     }
 
     /** Calls {@link #readSize} for all {@code digests} at once. */

@@ -2,12 +2,15 @@ package io.epochstore.node.service;
 
 import io.epochstore.client.ChunkBudget;
 import io.epochstore.client.ChunkSink;
+import io.epochstore.client.DownloadVerifier;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
+import io.epochstore.client.LocalCache;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.runtime.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +93,16 @@ public final class Download {
         @Override
         public ChunkBudget findBudget() {
             return window;
+        }
+
+        @Override
+        public LocalCache findCache() {
+            return new CachedBlob(service.loop, service.chunks, digest);
+        }
+
+        @Override
+        public DownloadVerifier createVerifier(EventLoop loop, Digest blobDigest) {
+            return service.fingerprints.createVerifier(loop, blobDigest);
         }
 
         @Override

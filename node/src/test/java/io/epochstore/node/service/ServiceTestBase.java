@@ -39,12 +39,22 @@ abstract class ServiceTestBase extends NodeTestBase {
         };
         var protocolClient =
                 new ProtocolClient(loop, recordingTransport, new ClientConfig(List.of(getEndpoint(1))), _ -> false);
-        service = new BlobService(loop, protocolClient, SpoolDirectory.open(spoolDirectory), MEMORY_BYTES, true);
+        var cache = new ChunkCache(
+                getCacheBytes(),
+                (digest, size, index, callback) ->
+                        loop.execute(() -> protocolClient.readChunk(digest, size, index, callback)));
+        var resources = new SharedResources(SpoolDirectory.open(spoolDirectory), cache, new FingerprintTable());
+        service = new BlobService(loop, protocolClient, resources, MEMORY_BYTES, true);
+    }
+
+    long getCacheBytes() {
+        return 0;
     }
 
     @AfterEach
     void checkMemoryIsReleased() {
         waitUntil(() -> service.getBudget().getUsedBytes() == 0 && service.client.getOperationCount() == 0);
+        service.chunks.close();
     }
 
     byte[] createContent(int size) {

@@ -1,0 +1,50 @@
+package io.epochstore.node.service;
+
+import io.epochstore.client.BlobSource;
+import io.epochstore.client.ChunkResult;
+import io.epochstore.client.LocalCache;
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.function.Consumer;
+
+/** One download's view of the {@link ChunkCache}. Confined to {@code loop}. */
+record CachedBlob(EventLoop loop, ChunkCache cache, Digest digest) implements LocalCache {
+    @Override
+    public long findBlobSize(long offset) {
+        return cache.findBlobSize(digest, offset);
+    }
+
+    @Override
+    public BlobSource wrapSource(BlobSource replicas) {
+        return new BlobSource() {
+            private long nextReportNanos = loop.readNanos();
+
+            @Override
+            public long getSize() {
+                return replicas.getSize();
+            }
+
+            @Override
+            public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+                long nowNanos = loop.readNanos();
+                if (nowNanos - nextReportNanos >= 0) {
+                    nextReportNanos = nowNanos + BlobRequest.ReportDownload.INTERVAL_NANOS;
+                    cache.recordReader(digest, nowNanos);
+                }
+                cache.readRange(loop, digest, getSize(), offset, length, content -> {
+                    if (content == null) {
+                        replicas.readChunk(offset, length, callback);
+                    } else {
+                        callback.accept(new ChunkResult.Chunk(content));
+                    }
+                });
+            }
+        };
+    }
+
+    @Override
+    public void discardChunks() {
+        cache.discardBlob(digest);
+    }
+}

@@ -1,0 +1,238 @@
+package io.epochstore.node.service;
+
+import io.epochstore.client.ChunkResult;
+import io.epochstore.client.LocalCache;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.core.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of hot large blobs, in a node's memory, whether or not it is their replica. Only downloads read it, so a cached
+ * copy never counts as a saved one. The capacity includes the chunks that are being loaded or sent. Thread-safe. See {@code
+ * journal/hot-large-blobs.md}.
+ */
+public final class ChunkCache {
+    /** Fetches chunks from the replicas. */
+    public interface Loader {
+        /** Called on any thread. Calls {@code callback} later, with content that its checksum has verified. */
+        void loadChunk(Digest digest, long blobSize, int chunkIndex, Consumer<ChunkResult> callback);
+    }
+
+    /** A chunk that nobody has read for this long is dropped by {@link #expireChunks}. */
+    public static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** The least count of the {@link DemandMeter} at which a blob's chunks are loaded. */
+    static final int MIN_DEMAND = 5;
+
+    /** Until then only a far hotter blob displaces a chunk. That bounds the loads of a working set which does not fit. */
+    static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int DISPLACEMENT_FACTOR = 4;
+    private static final int MAX_EVICTION_CANDIDATES = 32;
+
+    /** Readers in lockstep would otherwise all wait for each load, and leave the link idle. */
+    private static final int PREFETCH_CHUNK_COUNT = 2;
+
+    private record Key(Digest digest, int chunkIndex) {}
+
+    private static final class Entry {
+        final long blobSize;
+        final int length;
+        final List<Consumer<@Nullable ByteBuf>> waiters = new ArrayList<>();
+        long lastUseNanos;
+
+        /** Null while it is loaded. */
+        @Nullable
+        ByteBuf content;
+
+        Entry(long blobSize, int length) {
+            this.blobSize = blobSize;
+            this.length = length;
+        }
+
+        boolean isEvictable() {
+            return content != null && content.refCnt() == 1;
+        }
+    }
+
+    private final long capacityBytes;
+    private final Loader loader;
+    private final DemandMeter demand = new DemandMeter();
+
+    /** The least recently used is first. */
+    private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long usedBytes;
+
+    public ChunkCache(long capacityBytes, Loader loader) {
+        this.capacityBytes = capacityBytes;
+        this.loader = loader;
+    }
+
+    public synchronized void expireChunks(long nowNanos) {
+        removeChunks((_, entry) -> entry.isEvictable() && nowNanos - entry.lastUseNanos >= EXPIRY_NANOS);
+    }
+
+    /** Frees the memory, once no loop uses the cache. */
+    public synchronized void close() {
+        removeChunks((_, _) -> true);
+    }
+
+    /** See {@link DemandMeter}. */
+    void recordReader(Digest digest, long nowNanos) {
+        demand.recordReader(digest, nowNanos);
+    }
+
+    /** Records a read of a blob that a replica has found hot, which qualifies it for the cache at once. */
+    void recordHotRead(Digest digest, long nowNanos) {
+        int addedCount = Math.max(1, MIN_DEMAND - demand.getCount(digest, nowNanos));
+        for (int count = 0; count < addedCount; count++) {
+            demand.recordReader(digest, nowNanos);
+        }
+    }
+
+    /** See {@link LocalCache#findBlobSize}. */
+    synchronized long findBlobSize(Digest digest, long offset) {
+        Entry entry = entries.isEmpty() ? null : entries.get(new Key(digest, getChunkIndex(offset)));
+        return entry == null || entry.content == null ? LocalCache.NOT_CACHED : entry.blobSize;
+    }
+
+    synchronized void discardBlob(Digest digest) {
+        removeChunks((key, entry) -> entry.content != null && key.digest.equals(digest));
+    }
+
+    /**
+     * Lends a range within one chunk to {@code callback}, or passes null if the cache cannot provide it. Called on {@code loop},
+     * on which the callback runs, possibly at once.
+     */
+    void readRange(
+            EventLoop loop,
+            Digest digest,
+            long blobSize,
+            long offset,
+            int length,
+            Consumer<@Nullable Payload> callback) {
+        Consumer<@Nullable ByteBuf> lender = chunk -> lendRange(chunk, offset, length, callback);
+        ByteBuf retainedChunk;
+        synchronized (this) {
+            Entry entry = loadChunks(digest, blobSize, getChunkIndex(offset), loop.readNanos());
+            if (entry != null && entry.content == null) {
+                entry.waiters.add(chunk -> loop.execute(() -> lender.accept(chunk)));
+                return;
+            }
+            retainedChunk = entry == null ? null : ReferenceCountUtil.retain(entry.content);
+        }
+        lender.accept(retainedChunk);
+    }
+
+    private static void lendRange(
+            @Nullable ByteBuf retainedChunk, long offset, int length, Consumer<@Nullable Payload> callback) {
+        if (retainedChunk == null) {
+            callback.accept(null);
+            return;
+        }
+        try {
+            callback.accept(new Payload(List.of(retainedChunk.slice((int) (offset % Limits.CHUNK_BYTES), length))));
+        } finally {
+            retainedChunk.release();
+        }
+    }
+
+    /** Returns the entry of {@code chunkIndex}, or null, and prefetches the following chunks. */
+    private @Nullable Entry loadChunks(Digest digest, long blobSize, int chunkIndex, long nowNanos) {
+        Entry entry = loadChunk(new Key(digest, chunkIndex), blobSize, nowNanos);
+        int lastIndex = Math.min(chunkIndex + PREFETCH_CHUNK_COUNT, getChunkIndex(blobSize - 1));
+        for (int index = chunkIndex + 1; entry != null && index <= lastIndex; index++) {
+            loadChunk(new Key(digest, index), blobSize, nowNanos);
+        }
+        return entry;
+    }
+
+    private @Nullable Entry loadChunk(Key key, long blobSize, long nowNanos) {
+        Entry entry = entries.get(key);
+        if (entry == null) {
+            int length = (int) Math.min(Limits.CHUNK_BYTES, blobSize - (long) key.chunkIndex * Limits.CHUNK_BYTES);
+            int readerCount = demand.getCount(key.digest, nowNanos);
+            if (readerCount < MIN_DEMAND || !tryReserve(length, readerCount, nowNanos)) {
+                return null;
+            }
+            entry = new Entry(blobSize, length);
+            entries.put(key, entry);
+            loader.loadChunk(key.digest, blobSize, key.chunkIndex, result -> completeLoad(key, result));
+        }
+        entry.lastUseNanos = nowNanos;
+        // A client may have stated a wrong size, with which the load fails.
+        return entry.blobSize == blobSize ? entry : null;
+    }
+
+    private boolean tryReserve(int length, int readerCount, long nowNanos) {
+        var candidates = entries.entrySet().iterator();
+        for (int count = 0; usedBytes + length > capacityBytes; count++) {
+            if (count == MAX_EVICTION_CANDIDATES || !candidates.hasNext()) {
+                return false;
+            }
+            Map.Entry<Key, Entry> candidate = candidates.next();
+            Entry entry = candidate.getValue();
+            if (entry.isEvictable()
+                    && (nowNanos - entry.lastUseNanos >= MIN_IDLE_NANOS
+                            || readerCount
+                                    > DISPLACEMENT_FACTOR * demand.getCount(candidate.getKey().digest, nowNanos))) {
+                candidates.remove();
+                releaseEntry(entry);
+            }
+        }
+        usedBytes += length;
+        return true;
+    }
+
+    /** Copies the content, since slices of a socket's pooled buffers would pin more memory than they hold. */
+    private void completeLoad(Key key, ChunkResult result) {
+        ByteBuf copy = null;
+        if (result instanceof ChunkResult.Chunk(Payload content)) {
+            copy = Unpooled.directBuffer(content.getLength(), content.getLength());
+            content.writeTo(copy);
+        }
+        synchronized (this) {
+            Entry entry = Objects.requireNonNull(entries.get(key));
+            entry.content = copy;
+            entry.waiters.forEach(waiter -> waiter.accept(ReferenceCountUtil.retain(entry.content)));
+            entry.waiters.clear();
+            if (copy == null) {
+                entries.remove(key);
+                releaseEntry(entry);
+            }
+        }
+    }
+
+    private void removeChunks(BiPredicate<Key, Entry> filter) {
+        entries.entrySet().removeIf(candidate -> {
+            boolean isRemoved = filter.test(candidate.getKey(), candidate.getValue());
+            if (isRemoved) {
+                releaseEntry(candidate.getValue());
+            }
+            return isRemoved;
+        });
+    }
+
+    private void releaseEntry(Entry entry) {
+        usedBytes -= entry.length;
+        ReferenceCountUtil.release(entry.content);
+    }
+
+    private static int getChunkIndex(long offset) {
+        return Math.clamp(offset / Limits.CHUNK_BYTES, 0, Integer.MAX_VALUE);
+    }
+}
