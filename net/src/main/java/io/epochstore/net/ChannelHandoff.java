@@ -2,7 +2,6 @@ package io.epochstore.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.util.concurrent.RejectedExecutionException;
 
 /** Moves an open channel to another thread without losing input. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
@@ -21,11 +20,8 @@ public final class ChannelHandoff {
             if (!channel.isOpen()) {
                 return;
             }
-            try {
-                target.execute(() -> registerChannel(channel, target, holder, onMoved));
-            } catch (RejectedExecutionException e) {
-                discardChannel(channel);
-            }
+            TaskHandoff.submitTask(
+                    target, () -> registerChannel(channel, target, holder, onMoved), () -> discardChannel(channel));
         });
     }
 
