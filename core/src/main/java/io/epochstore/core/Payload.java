@@ -35,6 +35,7 @@ public final class Payload {
     private List<ByteBuffer> views = List.of();
 
     private @Nullable FileRange range;
+    private @Nullable SealedRange sealedRange;
 
     /** Creates a payload that can only be loaded, or sent to a {@link FileRange.Sink}. */
     public Payload(FileRange range) {
@@ -58,6 +59,16 @@ public final class Payload {
         }
         views = List.of(newViews);
         length = byteCount;
+    }
+
+    /** Wraps {@code mapping}, whose readable bytes are those of {@code sealedRange}. */
+    public Payload(ByteBuf mapping, SealedRange sealedRange) {
+        this(List.of(mapping));
+        this.sealedRange = sealedRange;
+    }
+
+    public @Nullable SealedRange findSealedRange() {
+        return sealedRange;
     }
 
     public int getLength() {
