@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Passes a channel's events from its socket thread to a connection on the loop. A handler with an executor of its own would
@@ -156,10 +155,9 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
         batch = new ArrayList<>();
         skippedByteCount = 0;
 
-        try {
-            connection.loop.getNettyLoop().execute(() -> connection.receiveBatch(context, skippedBytes, buffers));
-        } catch (RejectedExecutionException e) {
-            buffers.forEach(ByteBuf::release);
-        }
+        TaskHandoff.submitTask(
+                connection.loop.getNettyLoop(),
+                () -> connection.receiveBatch(context, skippedBytes, buffers),
+                () -> buffers.forEach(ByteBuf::release));
     }
 }
