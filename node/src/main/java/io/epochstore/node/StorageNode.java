@@ -115,7 +115,7 @@ public final class StorageNode implements RequestHandler {
         existenceHandler = new ExistenceHandler(context, lease);
         retryMeter = new RetryMeter(loop);
         var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, writeMeter, latencyNanos -> {
-            sync.recordClientLatency(latencyNanos);
+            sync.recordWriteLatency(latencyNanos);
             uploadPacer.recordWriteLatency(latencyNanos);
         });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * Paces the bytes that this node fetches or verifies. The budget is the ceiling, and the rate of a node without clients.
  * With clients, the rate grows while it is the limit, and halves while requests take longer than {@code
  * repair_latency_target} or the event loop runs late. Its floor rises as long as a backlog lasts, so that repair starts
- * slowly and yet ends under any load. See {@code journal/repair-pacing.md}.
+ * slowly and yet ends under any load. Only a saturated disk lowers the floor. See {@code journal/repair-pacing.md}.
  */
 final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -26,6 +26,7 @@ final class RepairThrottle {
     private static final int REQUESTS_PER_TOLERATED_SLOW_REQUEST = 200;
 
     private final EventLoop loop;
+    private final DiskBackoff diskBackoff = new DiskBackoff();
     private final double minFloorBytesPerSecond;
     private final double maxFloorBytesPerSecond;
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
@@ -89,6 +90,11 @@ final class RepairThrottle {
         }
     }
 
+    /** Records how long a small client write has waited for the disk. */
+    void recordWriteLatency(long latencyNanos) {
+        diskBackoff.recordWriteLatency(latencyNanos);
+    }
+
     /**
      * Takes {@code byteCount} from the budget and returns 0, or returns how long to wait before asking again.
      *
@@ -132,7 +138,9 @@ final class RepairThrottle {
                 maxFloorBytesPerSecond);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
-        rateBytesPerSecond = Math.min(Math.max(nextRate, floorBytesPerSecond), (double) budgetBytesPerSecond);
+        double minRate = floorBytesPerSecond * diskBackoff.updateShare(elapsedWindows, latencyTargetNanos);
+        rateBytesPerSecond =
+                Math.min(Math.max(nextRate, Math.max(minRate, minFloorBytesPerSecond)), (double) budgetBytesPerSecond);
         hasClients = requestCount >= elapsedWindows;
         windowStartNanos = nowNanos;
         requestCount = 0;

@@ -103,6 +103,12 @@ public final class SyncService {
         backgroundVerificationThrottle.recordClientLatency(latencyNanos);
     }
 
+    /** As {@link #recordClientLatency}, for the time that a small write has waited for the disk. */
+    public void recordWriteLatency(long latencyNanos) {
+        recordClientLatency(latencyNanos);
+        fetchThrottle.recordWriteLatency(latencyNanos);
+    }
+
     public void setRepairBudget(long bytesPerSecond) {
         fetchThrottle.setBudget(bytesPerSecond);
     }

@@ -48,6 +48,25 @@ class RepairThrottleTest {
         assertThat(measureRate(2, this::recordSlowRequest, true)).isGreaterThan(0.98 * BUDGET_MEBIBYTES);
     }
 
+    @Test
+    void lowersTheFloorWhileWritesQueueForTheDisk() {
+        assertThat(measureRate(60, () -> recordWrite(20), false)).isGreaterThan(90);
+        assertThat(measureRate(2, () -> recordWrite(200), false)).isBetween(10.0, 15.0);
+        assertThat(measureRate(6, () -> recordWrite(20), false)).isGreaterThan(90);
+    }
+
+    @Test
+    void restoresTheFloorIfWritesStaySlowWithoutRepair() {
+        measureRate(60, () -> recordWrite(20), false);
+        assertThat(measureRate(12, () -> recordWrite(200), false)).isGreaterThan(90);
+    }
+
+    private void recordWrite(int latencyMillis) {
+        long latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
+        throttle.recordClientLatency(latencyNanos);
+        throttle.recordWriteLatency(latencyNanos);
+    }
+
     private void recordFastRequest() {
         throttle.recordClientLatency(0);
     }
