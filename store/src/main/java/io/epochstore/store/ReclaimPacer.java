@@ -9,15 +9,22 @@ import java.util.concurrent.TimeUnit;
 final class ReclaimPacer {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int PAUSE_PER_STEP_DURATION = 3;
+    private static final int BUSY_PAUSE_PER_STEP_DURATION = 30;
+    private static final int BUSY_BLOBS_PER_SECOND = 200;
+    private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StoreContext context;
     private final BackgroundSaver checkpointSaver;
     private long stepStartNanos;
+    private long windowStartNanos;
+    private long windowStartSequence;
+    private boolean isBusy;
 
     ReclaimPacer(StoreContext context, BackgroundSaver checkpointSaver) {
         this.context = context;
         this.checkpointSaver = checkpointSaver;
+        startLoadWindow();
     }
 
     /** As {@link #scheduleStep}, but without a pause, since no step precedes it. */
@@ -39,7 +46,24 @@ final class ReclaimPacer {
     /** Returns 0 on a nearly full disk, where writes need the space more than the disk's time. */
     private long computeYieldNanos() {
         long stepNanos = context.loop().readNanos() - stepStartNanos;
-        return context.space().isLow() ? 0 : Math.min(PAUSE_PER_STEP_DURATION * stepNanos, MAX_YIELD_NANOS);
+        return context.space().isLow() ? 0 : Math.min(choosePauseFactor() * stepNanos, MAX_YIELD_NANOS);
+    }
+
+    /** Commits wait behind each discard, and a disk that is under half full does not need the space soon. */
+    private int choosePauseFactor() {
+        long elapsedNanos = context.loop().readNanos() - windowStartNanos;
+        if (elapsedNanos >= LOAD_WINDOW_NANOS) {
+            long blobCount = context.index().findUnusedSequence() - windowStartSequence;
+            isBusy = 1e9 * blobCount / elapsedNanos >= BUSY_BLOBS_PER_SECOND;
+            startLoadWindow();
+        }
+        boolean hasAmpleSpace = context.space().getFreeBytes() > context.space().getAllocatedAndReservedBytes();
+        return isBusy && hasAmpleSpace ? BUSY_PAUSE_PER_STEP_DURATION : PAUSE_PER_STEP_DURATION;
+    }
+
+    private void startLoadWindow() {
+        windowStartNanos = context.loop().readNanos();
+        windowStartSequence = context.index().findUnusedSequence();
     }
 
     private void runStep(Runnable step) {
