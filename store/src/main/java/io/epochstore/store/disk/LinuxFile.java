@@ -102,11 +102,6 @@ final class LinuxFile implements DiskFile {
         }
     }
 
-    private static final String SEGMENT_MODE = System.getProperty("epochstore.segmentMode", "");
-    private static final MemorySegment ZEROS = Arena.global().allocate(1 << 20);
-
-    private long allocatedBytes;
-    private @Nullable MemorySegment tailBuffer;
     private final Path path;
     private final Set<LinuxFile> openFiles;
 
@@ -285,13 +280,6 @@ final class LinuxFile implements DiskFile {
     public void write(long position, List<Payload> parts) throws IOException {
         var cursor = new PartCursor.Gather(parts);
         long next = position;
-        if (!SEGMENT_MODE.isEmpty() && path.toString().endsWith(".segment")) {
-            allocateAhead(position + cursor.getRemainingBytes());
-            if (SEGMENT_MODE.contains("direct") && openDirectDescriptor()) {
-                appendPadded(cursor, position);
-                return;
-            }
-        }
         if (isMostlyLargeParts(parts, cursor.getRemainingBytes()) && openDirectDescriptor()) {
             // A partial block at either end goes through the page cache, which merges it with the adjacent record.
             next = writeBuffered(cursor, next, -next & (BLOCK_BYTES - 1));
@@ -307,36 +295,6 @@ final class LinuxFile implements DiskFile {
             largeBytes += part.getLength() >= MIN_DIRECT_PART_BYTES ? part.getLength() : 0;
         }
         return largeBytes > totalBytes / 8 * 7 && largeBytes > 0;
-    }
-
-    private void allocateAhead(long endPosition) throws IOException {
-        if (endPosition > allocatedBytes && SEGMENT_MODE.contains("preallocate")) {
-            callChecked(LibC.FALLOCATE, descriptor, 0, allocatedBytes, endPosition + (16 << 20) - allocatedBytes);
-            allocatedBytes = endPosition + (16 << 20);
-        } else if (endPosition > allocatedBytes && SEGMENT_MODE.contains("zero")) {
-            writeFully(ZEROS.address(), (int) ZEROS.byteSize(), endPosition);
-            allocatedBytes = endPosition + ZEROS.byteSize();
-        }
-    }
-
-    /** Appends whole blocks: the last partial one again, the new bytes, and zeros. */
-    private void appendPadded(PartCursor.Gather cursor, long position) throws IOException {
-        if (tailBuffer == null) {
-            tailBuffer = Arena.ofAuto().allocate(WRITE_UNIT_BYTES + BLOCK_BYTES, BLOCK_BYTES);
-        }
-        for (long next = position; cursor.getRemainingBytes() > 0; ) {
-            int tailBytes = (int) (next % BLOCK_BYTES);
-            int length = (int) Math.min(WRITE_UNIT_BYTES, cursor.getRemainingBytes());
-            int end = tailBytes + length;
-            int paddedEnd = (end + BLOCK_BYTES - 1) & -BLOCK_BYTES;
-            cursor.copyNext(tailBuffer.asSlice(tailBytes), length);
-            tailBuffer.asSlice(end, paddedEnd - end).fill((byte) 0);
-            if (callChecked(LibC.PWRITE, directDescriptor, tailBuffer.address(), paddedEnd, next - tailBytes) < end) {
-                throw new IOException("short direct write to " + path);
-            }
-            MemorySegment.copy(tailBuffer, end & -BLOCK_BYTES, tailBuffer, 0, end % BLOCK_BYTES);
-            next += length;
-        }
     }
 
     /** Returns false if the file system has no direct I/O. */

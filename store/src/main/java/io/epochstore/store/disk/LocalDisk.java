@@ -100,14 +100,6 @@ public final class LocalDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openOrCreateFile(String name) throws IOException {
-        String pool = System.getProperty("epochstore.segmentPool");
-        if (pool != null && name.endsWith(".segment") && !Files.exists(directory.resolve(name))) {
-            for (java.io.File spare : new java.io.File(pool).listFiles()) {
-                if (spare.renameTo(directory.resolve(name).toFile())) {
-                    break;
-                }
-            }
-        }
         return awaitDescriptor(() -> {
             openChannel(name).close();
             return openExistingFile(name, true);
