@@ -11,20 +11,25 @@ final class ReclaimPacer {
     private static final int PAUSE_PER_STEP_DURATION = 3;
     private static final int BUSY_PAUSE_PER_STEP_DURATION = 30;
     private static final int BUSY_BLOBS_PER_SECOND = 200;
-    private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StoreContext context;
     private final BackgroundSaver checkpointSaver;
     private long stepStartNanos;
-    private long windowStartNanos;
-    private long windowStartSequence;
+    private long sampledSequence;
     private boolean isBusy;
 
     ReclaimPacer(StoreContext context, BackgroundSaver checkpointSaver) {
         this.context = context;
         this.checkpointSaver = checkpointSaver;
-        startLoadWindow();
+        sampledSequence = context.index().findUnusedSequence();
+    }
+
+    /** Counts the new blobs. Called once a second. */
+    void sampleWriteRate() {
+        long sequence = context.index().findUnusedSequence();
+        isBusy = sequence - sampledSequence >= BUSY_BLOBS_PER_SECOND;
+        sampledSequence = sequence;
     }
 
     /** As {@link #scheduleStep}, but without a pause, since no step precedes it. */
@@ -51,19 +56,8 @@ final class ReclaimPacer {
 
     /** Commits wait behind each discard, and a disk that is under half full does not need the space soon. */
     private int choosePauseFactor() {
-        long elapsedNanos = context.loop().readNanos() - windowStartNanos;
-        if (elapsedNanos >= LOAD_WINDOW_NANOS) {
-            long blobCount = context.index().findUnusedSequence() - windowStartSequence;
-            isBusy = 1e9 * blobCount / elapsedNanos >= BUSY_BLOBS_PER_SECOND;
-            startLoadWindow();
-        }
         boolean hasAmpleSpace = context.space().getFreeBytes() > context.space().getAllocatedAndReservedBytes();
         return isBusy && hasAmpleSpace ? BUSY_PAUSE_PER_STEP_DURATION : PAUSE_PER_STEP_DURATION;
-    }
-
-    private void startLoadWindow() {
-        windowStartNanos = context.loop().readNanos();
-        windowStartSequence = context.index().findUnusedSequence();
     }
 
     private void runStep(Runnable step) {

@@ -81,6 +81,7 @@ final class Reclaimer {
 
     /** Starts the next job, if there is one and none is running. Called periodically. */
     void poll() {
+        pacer.sampleWriteRate();
         long nowNanos = context.loop().readNanos();
         if (nowNanos - lastReviewNanos >= REVIEW_INTERVAL_NANOS) {
             // Finds the segments whose compaction failed, or that a lower threshold now includes.

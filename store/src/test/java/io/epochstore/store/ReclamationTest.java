@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,24 @@ final class ReclamationTest {
         while (!fixture.listFiles(".segment").isEmpty()) {
             assertThat(awaitFreedBytes()).isLessThanOrEqualTo(STEP_BYTES + (16 << 10));
         }
+    }
+
+    @ParameterizedTest(name = "capacityBytes={0}")
+    @ValueSource(longs = {6L * STEP_BYTES, Long.MAX_VALUE})
+    void yieldsMoreToWritesOnlyWithAmpleSpace(long capacityBytes) {
+        fixture.options = fixture.options.withCapacityBytes(capacityBytes);
+        fillLargeSegment();
+        String segmentName = fixture.listFiles(".segment").getFirst();
+        IntStream.range(0, StoreFixture.PARTITION_COUNT).forEach(fixture.store::releasePartition);
+        fixture.loop.scheduleRepeating(
+                Duration.ofMillis(1).toNanos(),
+                () -> TestBlob.createRandom(fixture.random, 10).submitTo(fixture.store, _ -> {}));
+        fixture.scheduler.runUntil(() -> startsWithHole(segmentName), Duration.ofSeconds(5));
+        BooleanSupplier isDeleted = () -> !fixture.listFiles(".segment").contains(segmentName);
+
+        assertThat(fixture.scheduler.runUntil(isDeleted, Duration.ofMillis(30)))
+                .isEqualTo(capacityBytes < Long.MAX_VALUE);
+        assertThat(fixture.scheduler.runUntil(isDeleted, Duration.ofSeconds(1))).isTrue();
     }
 
     @ParameterizedTest(name = "losesPower={0}")

@@ -52,7 +52,11 @@ final class StoreBenchmark {
     private void run(String[] fields) throws Exception {
         System.out.print(String.join(":", fields) + " ");
         switch (fields[0]) {
-            case "append" -> measureAppends(Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+            case "append" ->
+                measureAppends(
+                        Integer.parseInt(fields[1]),
+                        Integer.parseInt(fields[2]),
+                        fields.length > 3 ? Integer.parseInt(fields[3]) : 0);
             case "bulk" -> measureBulkAppends();
             case "stream" -> measureStream();
             case "read" -> measureReads();
@@ -70,7 +74,8 @@ final class StoreBenchmark {
         }
     }
 
-    private void measureAppends(int storeCount, int blobsPerSecond) throws Exception {
+    /** Each store meanwhile reclaims {@code releasedPercent} of its partitions. */
+    private void measureAppends(int storeCount, int blobsPerSecond, int releasedPercent) throws Exception {
         List<RealStoreFixture> fixtures = new ArrayList<>();
         for (int index = 0; index < storeCount; index++) {
             fixtures.add(new RealStoreFixture(directory.resolve("store" + index), OPTIONS, PARTITION_BITS));
@@ -79,6 +84,11 @@ final class StoreBenchmark {
                 .map(fixture -> new AppendLoad(fixture, SMALL_BYTES, 1))
                 .toList();
         loads.forEach(load -> load.appendAll(20_000, 64));
+        if (releasedPercent > 0) {
+            loads.forEach(load -> load.appendAll(100_000, 2048));
+            fixtures.forEach(fixture -> releasePartitions(fixture, releasedPercent));
+            Thread.sleep(1500);
+        }
         loads.forEach(load -> load.startOpenLoop(blobsPerSecond));
         Thread.sleep(5000);
         System.out.println(AppendLoad.formatLatencies(
@@ -218,8 +228,7 @@ final class StoreBenchmark {
             long usedBytes = fixture.getStatus().usedBytes();
             long allocatedBytes = measureAllocatedBytes();
             long startWrittenBytes = readIoCounter("wchar");
-            fixture.loop.execute(() -> IntStream.range(0, (releasedPercent << PARTITION_BITS) / 100)
-                    .forEach(fixture.store::releasePartition));
+            releasePartitions(fixture, releasedPercent);
             long releasedBytes = usedBytes - fixture.getStatus().usedBytes();
             Thread.sleep(3000);
 
@@ -239,6 +248,11 @@ final class StoreBenchmark {
                     seconds,
                     latencies);
         }
+    }
+
+    private static void releasePartitions(RealStoreFixture fixture, int percent) {
+        fixture.loop.execute(
+                () -> IntStream.range(0, (percent << PARTITION_BITS) / 100).forEach(fixture.store::releasePartition));
     }
 
     private RealStoreFixture openStore(StoreOptions options) throws IOException {
