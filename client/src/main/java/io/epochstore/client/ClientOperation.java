@@ -9,6 +9,7 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ abstract class ClientOperation {
     private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** How often a waiting operation looks for a newer map, which may assign other nodes. */
-    private static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** From this tick on an operation is stalled: it requests a newer map and stops skipping slow or suspected nodes. */
     private static final int STALLED_TICK_COUNT = 4;
@@ -38,6 +39,7 @@ abstract class ClientOperation {
 
     final OperationContext context;
     final long startNanos;
+    long tickQueueEntryNanos;
 
     private final TickQueue tickQueue;
     private int tickCount;
@@ -49,6 +51,7 @@ abstract class ClientOperation {
         this.context = context;
         this.tickQueue = tickQueue;
         startNanos = context.loop.readNanos();
+        tickQueueEntryNanos = startNanos;
     }
 
     /** Does whatever the newest map and the responses so far permit. Never called once the operation has finished. */
@@ -99,7 +102,12 @@ abstract class ClientOperation {
 
     /** Creates an entry for a {@link RequestWindow}, which runs {@code callback} and then advances the operation. */
     final RequestWindow.Waiter createWaiter(Runnable callback) {
-        return new RequestWindow.Waiter(context.loop.readNanos(), getDeadlineNanos(), context.timeoutNanos, hasSlot -> {
+        return createWaiter(1, callback);
+    }
+
+    /** As the other method, for an operation that waits until {@code windowCount} windows have had a free slot. */
+    final RequestWindow.Waiter createWaiter(int windowCount, Runnable callback) {
+        Consumer<Boolean> onCompletion = hasSlot -> {
             if (!hasSlot && !canFinishWithoutSlot()) {
                 handleDeadline(SHED_FAILURE);
                 return;
@@ -107,7 +115,19 @@ abstract class ClientOperation {
             callback.run();
             resumeTicks();
             advance();
-        });
+        };
+        return new RequestWindow.Waiter(
+                context.loop.readNanos(),
+                getDeadlineNanos(),
+                context.timeoutNanos,
+                windowCount,
+                isAdmitted(),
+                onCompletion);
+    }
+
+    /** Whether the operation has had its turn as a whole, so that its requests go before other operations. */
+    boolean isAdmitted() {
+        return false;
     }
 
     /** Whether the requests that are already sent could complete the operation, which is then not shed. */
@@ -116,9 +136,15 @@ abstract class ClientOperation {
     }
 
     final void resumeTicks() {
-        if (waitTimer != null) {
-            cancelWaitTimer();
+        if (waitTimer == null) {
+            return;
+        }
+        cancelWaitTimer();
+        if (isOverdue() || getRemainingNanos() < tickQueue.getDelayNanos()) {
             scheduleTick(computeTickIntervalNanos());
+        } else {
+            tickQueueEntryNanos = context.loop.readNanos();
+            tickQueue.addOperation(this);
         }
     }
 
@@ -171,10 +197,12 @@ abstract class ClientOperation {
             return;
         }
         waitTimer = null;
-        if (context.loop.readNanos() - getDeadlineNanos() >= 0) {
+        if (getRemainingNanos() <= 0) {
             handleDeadline(getMostSpecificFailure());
         } else if (isWaiting()) {
-            waitTimer = scheduleTick(WAIT_CHECK_INTERVAL_NANOS);
+            waitTimer = getRemainingNanos() >= WAIT_CHECK_INTERVAL_NANOS
+                    ? context.waitTimers.scheduleTask(this::runTick)
+                    : scheduleTick(WAIT_CHECK_INTERVAL_NANOS);
             context.router.refreshMap();
             advance();
         } else {
@@ -187,6 +215,10 @@ abstract class ClientOperation {
         }
     }
 
+    private long getRemainingNanos() {
+        return getDeadlineNanos() - context.loop.readNanos();
+    }
+
     private long computeTickIntervalNanos() {
         return Math.min(tickQueue.getDelayNanos() << Math.min(tickCount, 10), MAX_TICK_INTERVAL_NANOS);
     }
@@ -194,8 +226,7 @@ abstract class ClientOperation {
     private EventLoop.Timer scheduleTick(long intervalNanos) {
         // Jitter keeps the retries of operations that failed together from arriving together.
         long delayNanos = intervalNanos - context.loop.getRandom().nextLong(intervalNanos / 4);
-        return context.loop.schedule(
-                Math.clamp(getDeadlineNanos() - context.loop.readNanos(), 0, delayNanos), this::runTick);
+        return context.loop.schedule(Math.clamp(getRemainingNanos(), 0, delayNanos), this::runTick);
     }
 
     private void cancelWaitTimer() {

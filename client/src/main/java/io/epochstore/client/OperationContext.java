@@ -34,6 +34,7 @@ final class OperationContext {
     final TickQueue smallReadTicks;
     final TickQueue bulkReadTicks;
     final TickQueue writeTicks;
+    final BatchedTimers waitTimers;
     final SizePredictor sizePredictor;
     final ReadPacer readPacer;
     final ReadAheadPool readAhead;
@@ -69,6 +70,7 @@ final class OperationContext {
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         readPacer = new ReadPacer(timeoutNanos);
         bulkReadTicks = new TickQueue(loop, readPacer::getHedgeDelayNanos);
+        waitTimers = new BatchedTimers(loop, ClientOperation.WAIT_CHECK_INTERVAL_NANOS);
         writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);
         sizePredictor = new SizePredictor(loop);
         readAhead = new ReadAheadPool(config.maxChunkCount() - config.getMaxTransferCount());

@@ -36,7 +36,7 @@ final class TickQueue {
         long nowNanos = loop.readNanos();
         while (!operations.isEmpty()) {
             ClientOperation operation = operations.getFirst();
-            long remainingNanos = operation.startNanos + getDelayNanos() - nowNanos;
+            long remainingNanos = operation.tickQueueEntryNanos + getDelayNanos() - nowNanos;
             if (remainingNanos > 0 && !operation.isFinished()) {
                 loop.schedule(remainingNanos, this::runDueTicks);
                 return;

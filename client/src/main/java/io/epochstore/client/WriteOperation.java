@@ -38,6 +38,7 @@ final class WriteOperation extends ClientOperation {
     private final long fixedEpoch;
     private final Consumer<PutResult> callback;
     private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
+    private final WriteAdmission admission;
     private long lastUploadProgressNanos;
     private long lastPongNanos;
     private @Nullable UploadBarrier uploadBarrier;
@@ -51,6 +52,7 @@ final class WriteOperation extends ClientOperation {
         this.source = source;
         this.fixedEpoch = fixedEpoch;
         this.callback = callback;
+        admission = new WriteAdmission(this, source.getSize());
         lastUploadProgressNanos = startNanos;
         lastPongNanos = startNanos;
     }
@@ -72,6 +74,9 @@ final class WriteOperation extends ClientOperation {
         if (route == null
                 || (!isSaved && !isOverdue() && (context.router.isMapBehind() || fixedEpoch > route.getEpoch()))) {
             awaitNewMap();
+            return;
+        }
+        if (!admission.tryAdmit(route)) {
             return;
         }
         long epoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
@@ -105,7 +110,12 @@ final class WriteOperation extends ClientOperation {
             }
             hasQueuedReplica |= replica.isQueued();
         }
-        return hasQueuedReplica;
+        return hasQueuedReplica || admission.isWaiting();
+    }
+
+    @Override
+    boolean isAdmitted() {
+        return admission.isAdmitted();
     }
 
     @Override
@@ -269,6 +279,7 @@ final class WriteOperation extends ClientOperation {
 
     private void finish() {
         markFinished();
+        admission.leaveQueues();
         replicas.forEach(ReplicaWrite::release);
         source.close();
     }

@@ -10,6 +10,7 @@ import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with more work than the nodes can do at once, on simulated time. */
 class OverloadTest {
@@ -114,6 +117,48 @@ class OverloadTest {
 
         assertThat(countResults(GetResult.Found.class)).isGreaterThan(5L * capacity * 85 / 100);
         assertThat(countResults(GetResult.NotFound.class)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void keepsTheMixOfReadsAndWritesUnderThreeTimesTheNodesRate(int passCountPerWrite) {
+        int capacity = 3 * REQUESTS_PER_SECOND * 9 / (8 + 3);
+        IntConsumer startOperation = createMixedLoad();
+        cluster.limitRequestRate(Request.class, REQUESTS_PER_SECOND, passCountPerWrite, List.of(1, 2, 3));
+        offerLoad(3 * capacity, 10, startOperation);
+        long initialPutCount = cluster.countRequests(Put.class);
+
+        offerLoad(3 * capacity, 5, startOperation);
+
+        long savedCount = countResults(PutResult.Saved.class);
+        assertThat(savedCount).isGreaterThan(5L * capacity / 9 * 90 / 100);
+        assertThat(countResults(GetResult.Found.class)).isGreaterThan(5L * capacity * 8 / 9 * 90 / 100);
+        assertThat(cluster.countRequests(Put.class) - initialPutCount).isLessThan(3 * savedCount * 105 / 100);
+    }
+
+    @Test
+    void sendsTheSameWritesToMembersOfDifferentSpeeds() {
+        cluster.limitRequestRate(REQUESTS_PER_SECOND - 70, 1);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND, 2);
+        cluster.limitRequestRate(REQUESTS_PER_SECOND + 130, 3);
+        offerLoad(3 * REQUESTS_PER_SECOND, 10, _ -> startWrites(1));
+
+        offerLoad(3 * REQUESTS_PER_SECOND, 5, _ -> startWrites(1));
+
+        assertThat(countResults(PutResult.Saved.class)).isGreaterThan(5L * REQUESTS_PER_SECOND * 95 / 100);
+        offerLoad(REQUESTS_PER_SECOND / 2, 3, _ -> startWrites(1));
+        assertThat(cluster.client.getOperationCount()).isLessThan(10);
+    }
+
+    @Test
+    void servesEveryReadWhileSlowDisksLimitTheWrites() {
+        IntConsumer startOperation = createMixedLoad();
+        cluster.limitRequestRate(Put.class, 200, 1, 2, 3);
+        offerLoad(9000, 8, startOperation);
+
+        offerLoad(9000, 2, startOperation);
+
+        assertThat(countResults(GetResult.Found.class)).isGreaterThan(2 * 8000 - 50);
     }
 
     @Test
@@ -219,6 +264,20 @@ class OverloadTest {
             cluster.scheduler.runFor(Duration.ofMillis(10));
         }
         assertAllSaved();
+    }
+
+    /** Returns a load with 1 write to 8 reads. */
+    private IntConsumer createMixedLoad() {
+        List<Digest> digests = IntStream.rangeClosed(1, 100_000)
+                .mapToObj(seed -> cluster.storeBlob(createContent(-seed, 16), 1, 2, 3))
+                .toList();
+        return index -> {
+            if (index % 9 == 0) {
+                startWrites(1);
+            } else {
+                cluster.client.get(digests.get(index % digests.size()), results::add);
+            }
+        };
     }
 
     private void startWrites(int count) {

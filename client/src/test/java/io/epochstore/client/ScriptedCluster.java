@@ -8,6 +8,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response.Failure;
@@ -131,6 +132,13 @@ final class ScriptedCluster {
     }
 
     void limitRequestRate(Class<? extends Request> type, int requestsPerSecond, int... nodeIds) {
+        limitRequestRate(
+                type, requestsPerSecond, 1, IntStream.of(nodeIds).boxed().toList());
+    }
+
+    /** A {@code Put} waits {@code passCountPerWrite} times as long as the queue, as it does in a real node's loop. */
+    void limitRequestRate(
+            Class<? extends Request> type, int requestsPerSecond, int passCountPerWrite, List<Integer> nodeIds) {
         long serviceNanos = Duration.ofSeconds(1).toNanos() / requestsPerSecond;
         for (int nodeId : nodeIds) {
             ScriptedReplica replica = getReplica(nodeId);
@@ -141,8 +149,10 @@ final class ScriptedCluster {
                     return;
                 }
                 idleNanos[0] = Math.max(idleNanos[0], scheduler.readNanos()) + serviceNanos;
+                int passCount = request instanceof BlobRequest.Put ? passCountPerWrite : 1;
                 scheduler.schedule(
-                        idleNanos[0] - scheduler.readNanos(), () -> replica.handleRequest(request, responder));
+                        passCount * (idleNanos[0] - scheduler.readNanos()),
+                        () -> replica.handleRequest(request, responder));
             });
         }
     }

@@ -49,6 +49,7 @@ public final class Peer {
     private final Transport transport;
     private final int nodeId;
     private final Endpoint endpoint;
+    private final ReadDelayDetector readDelay = new ReadDelayDetector();
     private final TransferSlots uploadSlots;
     private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
@@ -138,7 +139,11 @@ public final class Peer {
             if (code != null && code != ErrorCode.STALE_EPOCH) {
                 window.recordFailure(byteCount);
             } else {
-                window.recordResponse(byteCount, nowNanos - startNanos);
+                long latencyNanos = nowNanos - startNanos;
+                window.recordResponse(
+                        byteCount,
+                        latencyNanos,
+                        trafficClass == TrafficClass.SMALL_READ && readDelay.recordRead(latencyNanos, nowNanos));
             }
             handler.accept(response);
         });

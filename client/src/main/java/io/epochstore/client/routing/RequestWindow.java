@@ -1,8 +1,6 @@
 package io.epochstore.client.routing;
 
 import io.epochstore.core.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,26 +27,58 @@ public final class RequestWindow {
     /** An operation is late in this last fraction of its timeout. */
     private static final int LATE_TIMEOUT_DIVISOR = 5;
 
-    /** A queue that has served others for this long while operations were late or refused is in a lasting overload. */
-    private static final long OVERLOAD_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** The overload must then be detected again. A caller that replaces each failed operation would sustain it for ever. */
-    private static final long MAX_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     /** In a lasting overload, an operation waits for at most this fraction of its timeout. */
     private static final int OVERLOAD_WAIT_DIVISOR = 10;
 
-    /** An operation's entry in the queues of one or more windows. The first that has a free slot calls it. */
+    /** An operation's entry in the queues of one or more windows. */
     public static final class Waiter {
-        private final long lateNanos;
-        private final long shedNanos;
+        final long lateNanos;
+        final long shedNanos;
+
+        @Nullable
+        WaiterQueue sheddingQueue;
+
+        private final boolean hasPriority;
+        private int missingSlotCount;
         private @Nullable Consumer<Boolean> callback;
 
-        /** Creates a waiter whose {@code callback} gets true if a slot is free, and false if it is shed. */
-        public Waiter(long nowNanos, long deadlineNanos, long timeoutNanos, Consumer<Boolean> callback) {
+        /**
+         * Creates a waiter whose {@code callback} gets true once {@code windowCount} windows have had a free slot for it, and
+         * false if it is shed.
+         *
+         * @param hasPriority whether it goes before the waiters that have none
+         */
+        public Waiter(
+                long nowNanos,
+                long deadlineNanos,
+                long timeoutNanos,
+                int windowCount,
+                boolean hasPriority,
+                Consumer<Boolean> callback) {
             lateNanos = deadlineNanos - timeoutNanos / LATE_TIMEOUT_DIVISOR;
             shedNanos = nowNanos + timeoutNanos / OVERLOAD_WAIT_DIVISOR;
+            missingSlotCount = windowCount;
+            this.hasPriority = hasPriority;
             this.callback = callback;
+        }
+
+        public void cancel() {
+            callback = null;
+        }
+
+        boolean isCancelled() {
+            return callback == null;
+        }
+
+        void grantSlot() {
+            if (--missingSlotCount == 0) {
+                complete(true);
+            }
+        }
+
+        void shed(WaiterQueue queue) {
+            sheddingQueue = queue;
+            complete(false);
         }
 
         private void complete(boolean hasSlot) {
@@ -58,24 +88,15 @@ public final class RequestWindow {
                 pendingCallback.accept(hasSlot);
             }
         }
-
-        public void cancel() {
-            callback = null;
-        }
     }
 
     private final EventLoop loop;
     private final BooleanSupplier isClientFull;
-    private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+    private final WaiterQueue priorityWaiters = new WaiterQueue();
+    private final WaiterQueue waiters = new WaiterQueue();
     private double slotLimit = MAX_SLOT_COUNT;
     private int usedSlotCount;
     private boolean isCallingWaiters;
-
-    /** Whether the queue has had a late or shed entry lately: without a gap from the first to the last of these times. */
-    private boolean isBehind;
-
-    private long firstBehindNanos;
-    private long lastBehindNanos;
 
     RequestWindow(EventLoop loop, BooleanSupplier isClientFull) {
         this.loop = loop;
@@ -88,8 +109,7 @@ public final class RequestWindow {
 
     /** Queues {@code waiter} until a request ends and leaves a slot free. */
     public void addWaiter(Waiter waiter) {
-        removeCancelledWaiters();
-        waiters.addLast(waiter);
+        (waiter.hasPriority ? priorityWaiters : waiters).addWaiter(waiter);
     }
 
     /** Takes the slots for {@code byteCount} bytes, even of a full window: a step of an operation under way does not wait. */
@@ -109,11 +129,14 @@ public final class RequestWindow {
         }
     }
 
-    /** Releases the slots of an answered request. */
-    void recordResponse(int byteCount, long latencyNanos) {
-        changeLimit(latencyNanos <= TARGET_LATENCY_NANOS ? countSlots(byteCount) : -countSlots(byteCount));
-        if (!waiters.isEmpty()) {
-            shedBacklog(loop.readNanos());
+    /** Releases the slots of an answered request. With {@code mustShrink}, the response counts as slow at any latency. */
+    void recordResponse(int byteCount, long latencyNanos, boolean mustShrink) {
+        changeLimit(
+                latencyNanos <= TARGET_LATENCY_NANOS && !mustShrink ? countSlots(byteCount) : -countSlots(byteCount));
+        if (hasWaiters()) {
+            long nowNanos = loop.readNanos();
+            priorityWaiters.shedBacklog(nowNanos, isClientFull);
+            waiters.shedBacklog(nowNanos, isClientFull);
         }
         releaseSlots(byteCount);
     }
@@ -132,43 +155,13 @@ public final class RequestWindow {
         slotLimit = Math.clamp(slotLimit + signedSlotCount / 2.0, MIN_SLOT_COUNT, MAX_SLOT_COUNT);
     }
 
-    /**
-     * Oldest first lets every operation survive a backlog that is shorter than its timeout. In a longer one each would reach
-     * the front just before its deadline, and none would finish, so then the newest goes first.
-     */
+    private boolean hasWaiters() {
+        return !priorityWaiters.isEmpty() || !waiters.isEmpty();
+    }
+
     private void callWaiters() {
-        while (!waiters.isEmpty() && !isFull()) {
-            Waiter oldest = waiters.getFirst();
-            boolean isLate = oldest.callback != null && loop.readNanos() - oldest.lateNanos >= 0;
-            (isLate ? waiters.removeLast() : waiters.removeFirst()).complete(true);
-        }
-    }
-
-    /**
-     * A backlog as long as the timeout would keep the node saturated for that long after the load has fallen. So a queue that
-     * stays behind although its node answers keeps only recent entries. A pause of the node sheds nothing.
-     */
-    private void shedBacklog(long nowNanos) {
-        isBehind &= nowNanos - lastBehindNanos < OVERLOAD_DETECTION_NANOS / 2
-                && nowNanos - firstBehindNanos < MAX_OVERLOAD_NANOS;
-        boolean isOverloaded = isBehind && lastBehindNanos - firstBehindNanos >= OVERLOAD_DETECTION_NANOS;
-        removeCancelledWaiters();
-        Waiter oldest = waiters.peekFirst();
-        if (oldest == null
-                || nowNanos - (isOverloaded || isClientFull.getAsBoolean() ? oldest.shedNanos : oldest.lateNanos) < 0) {
-            return;
-        }
-        firstBehindNanos = isBehind ? firstBehindNanos : nowNanos;
-        lastBehindNanos = nowNanos;
-        isBehind = true;
-        while (isOverloaded && !waiters.isEmpty() && nowNanos - waiters.getFirst().shedNanos >= 0) {
-            waiters.removeFirst().complete(false);
-        }
-    }
-
-    private void removeCancelledWaiters() {
-        while (!waiters.isEmpty() && waiters.getFirst().callback == null) {
-            waiters.removeFirst();
+        while (hasWaiters() && !isFull()) {
+            (priorityWaiters.isEmpty() ? waiters : priorityWaiters).grantSlot(loop.readNanos());
         }
     }
 }
