@@ -17,6 +17,7 @@ import io.epochstore.node.gateway.LocalReplica;
 import io.epochstore.node.gateway.TimeSlice;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.StopCause;
+import io.epochstore.node.service.CacheHandler;
 import io.epochstore.store.LocalStore;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
@@ -116,8 +117,9 @@ public final class NodeProcess implements AutoCloseable {
         }
         loop.execute(TimeSlice::shortenSlice);
         ReplicaHost replica = new ReplicaHost(loop, store.getStore());
+        var cacheHandler = new CacheHandler(loop, replica);
         RpcServer rpcServer = resources.addResource(RpcServer.start(
-                loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), replica));
+                loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), cacheHandler));
         var datagrams =
                 resources.addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));
         Endpoint endpoint = new Endpoint(config.name(), config.advertisedHost(), rpcServer.getPort());
@@ -132,6 +134,7 @@ public final class NodeProcess implements AutoCloseable {
                 credentials);
         Gateway gateway = resources.addResource(
                 new Gateway(gatewayConfig, replica, new LocalReplica(loop, replica), this::handleUncaughtException));
+        cacheHandler.attachCache(gateway.getChunkCache());
 
         long capacityBytes = config.capacityBytes() > 0
                 ? config.capacityBytes()
