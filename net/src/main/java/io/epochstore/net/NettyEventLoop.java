@@ -4,8 +4,11 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -19,6 +22,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +39,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -62,6 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final ExecutorService workers;
     private final HostResolver resolver;
     private final LoopDelayMeter delayMeter;
+    private final PollPacer pollPacer = new PollPacer();
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private final Map<Lane, Integer> socketCountsByLane = new ConcurrentHashMap<>();
     private final Consumer<Throwable> uncaughtExceptionHandler;
@@ -87,7 +93,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.resolver = resolver;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         this.threadName = threadName;
-        group = createGroup(createThreadFactory(threadName), 1);
+        group = createGroup(createThreadFactory(threadName), 1, () -> this::pollSockets);
         nettyLoop = group.next();
         workers = createPool(createHelperFactory("worker-" + threadName), WORKER_THREAD_COUNT);
         delayMeter = new LoopDelayMeter((SingleThreadEventLoop) nettyLoop);
@@ -113,6 +119,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Returns how long input now waits for this loop. Called on the loop, for each read from a socket. */
     public long getQueueDelayNanos() {
         return delayMeter.getDelayNanos();
+    }
+
+    /** Has the loop poll only once in each interval while {@link #recordRequest} is frequent; 0 turns that off. Called on the loop. */
+    public void setPollInterval(long intervalNanos) {
+        pollPacer.setIntervalNanos(intervalNanos);
+    }
+
+    /** Called on the loop. */
+    public void recordRequest() {
+        pollPacer.recordRequest();
     }
 
     /** Makes the loop serve its bulk connections itself. That saves a hand-off on a loop that has no small requests to delay. */
@@ -254,10 +270,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     static IoEventLoopGroup createGroup(ThreadFactory threadFactory, int threadCount) {
+        return createGroup(threadFactory, threadCount, DefaultSelectStrategyFactory.INSTANCE);
+    }
+
+    private static IoEventLoopGroup createGroup(
+            ThreadFactory threadFactory, int threadCount, SelectStrategyFactory strategy) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 threadFactory,
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory(0, strategy) : NioIoHandler.newFactory());
+    }
+
+    /** The loop's {@link SelectStrategy}. It sleeps outside epoll, so that no sender, timer or other thread pays to wake it. */
+    private int pollSockets(IntSupplier poller, boolean hasTasks) throws Exception {
+        if (!hasTasks) {
+            long sleepNanos = pollPacer.computeSleepNanos(readNanos(), readWallClockMillis());
+            if (sleepNanos == 0) {
+                return SelectStrategy.SELECT;
+            }
+            LockSupport.parkNanos(sleepNanos);
+        }
+        return poller.get();
     }
 
     private <T> void offloadTo(Executor executor, Supplier<T> work, Consumer<T> callback) {

@@ -20,7 +20,12 @@ public enum Setting {
             Unit.BYTES,
             "16MiB",
             "The data that a drain or a rebalance orders one node to fetch at a time, under load."),
-    SCRUB_RATE(Unit.BYTES, "8MiB", "The bytes per second that one node verifies in the background; 0 stops the scrub.");
+    SCRUB_RATE(Unit.BYTES, "8MiB", "The bytes per second that one node verifies in the background; 0 stops the scrub."),
+    @Since(2)
+    POLL_INTERVAL(
+            Unit.DURATION,
+            "1ms",
+            "A busy node batches the requests of this long, at most 5ms; 0 answers each at once.");
 
     private final Unit unit;
     private final long defaultValue;

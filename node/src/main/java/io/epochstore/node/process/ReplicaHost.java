@@ -9,7 +9,8 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.DatagramTransport;
-import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.net.NettyEventLoop;
 import io.epochstore.node.StorageNode;
 import io.epochstore.node.gateway.NodeMonitor;
 import io.epochstore.node.gossip.Gossip;
@@ -27,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaHost implements RequestHandler, NodeMonitor {
 
-    private final EventLoop loop;
+    private final NettyEventLoop loop;
     private final BlobStore store;
     private final CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
 
     /** The live view of {@link Gossip#getSuspectedNodeIds}, once the node has started. */
     private volatile Set<Integer> suspectedNodeIds = Set.of();
 
-    ReplicaHost(EventLoop loop, BlobStore store) {
+    ReplicaHost(NettyEventLoop loop, BlobStore store) {
         this.loop = loop;
         this.store = store;
     }
@@ -53,6 +54,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             node.setFatalErrorHandler(fatalErrorHandler);
             node.addMapListener(gossip::adoptMap);
             node.addMapListener(mapListener);
+            node.addMapListener(map -> loop.setPollInterval(map.settings().getValue(Setting.POLL_INTERVAL)));
             node.start();
             gossip.start(node::isDiskHealthy);
             suspectedNodeIds = gossip.getSuspectedNodeIds();
@@ -67,6 +69,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     @Override
     public void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
+        loop.recordRequest();
         StorageNode node = startedNode.getNow(null);
         if (node == null) {
             responder.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is starting"));
