@@ -27,10 +27,11 @@ import java.util.function.Consumer;
 
 /** The source's side of P7: serves the digest logs, behind the fence of P2, and the blobs that they list. */
 final class LogServer {
-    private static final int MAX_PAGE_ENTRIES = 1024;
+    /** A page stays on the heap until its blobs are fetched, and each young collection in that time copies it. */
+    static final int MAX_PAGE_ENTRIES = 256;
 
-    /** Bounds how long one answer holds the event loop. */
-    private static final int MAX_RESPONSE_ENTRIES = 2048;
+    /** Bounds how long one answer holds the event loops of both nodes: about 0.7 µs for each entry. */
+    private static final int MAX_RESPONSE_ENTRIES = 512;
 
     private record Follower(int partition, int nodeId) {}
 

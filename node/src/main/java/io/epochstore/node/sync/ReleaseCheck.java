@@ -93,7 +93,7 @@ final class ReleaseCheck {
                     break;
                 }
                 // A retry reads its page again, since a declared loss may have removed the entry that blocked it.
-                LogPage page = context.store().readLog(partition, start.position(), ConfirmHeld.MAX_ENTRIES);
+                LogPage page = context.store().readLog(partition, start.position(), LogServer.MAX_PAGE_ENTRIES);
                 if (!page.isAtEnd() && !start.isRetry()) {
                     unconfirmedPages.addFirst(new PageStart(page.lastPosition(), false));
                 }
