@@ -136,10 +136,7 @@ public final class RatisReplica implements Closeable {
     public Voter findLeader() {
         RaftPeerId leaderId = division.getInfo().getLeaderId();
         String raftId = leaderId == null ? "" : leaderId.toString();
-        return getVoterSet().listAllVoters().stream()
-                .filter(voter -> voter.raftId().equals(raftId))
-                .findFirst()
-                .orElse(null);
+        return getVoterSet().findVoter(raftId);
     }
 
     /** The newest configuration in the log, which Raft uses whether or not it is committed. */

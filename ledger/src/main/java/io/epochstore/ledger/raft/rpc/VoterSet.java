@@ -6,6 +6,7 @@ import io.epochstore.core.runtime.Endpoint;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Raft configuration.
@@ -19,6 +20,21 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
 
     public List<Voter> listAllVoters() {
         return Stream.concat(voters.stream(), oldVoters.stream()).distinct().toList();
+    }
+
+    /** Uses no stream, since it runs for every majority probe. */
+    public @Nullable Voter findVoter(String raftId) {
+        Voter voter = findVoter(voters, raftId);
+        return voter != null ? voter : findVoter(oldVoters, raftId);
+    }
+
+    private static @Nullable Voter findVoter(List<Voter> members, String raftId) {
+        for (Voter voter : members) {
+            if (voter.raftId().equals(raftId)) {
+                return voter;
+            }
+        }
+        return null;
     }
 
     public LedgerMembership toMembership() {
