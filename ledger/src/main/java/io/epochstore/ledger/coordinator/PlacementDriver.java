@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -9,6 +10,7 @@ import io.epochstore.ledger.planner.Plan;
 import io.epochstore.ledger.planner.Planner;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.status.OperationProgress;
@@ -70,7 +72,8 @@ final class PlacementDriver {
         ClusterObservation observation = heartbeats.observeCluster();
 
         long seed = loop.getRandom().nextLong();
-        loop.offload(() -> decideCommands(state, observation, seed), decision -> {
+        long nowMillis = loop.readWallClockMillis();
+        loop.offload(() -> decideCommands(state, observation, seed, nowMillis), decision -> {
             isWaitingForGate = decision.isWaitingForGate();
             if (decision.hasDeclaredGates()) {
                 lossFence.openGates();
@@ -90,7 +93,8 @@ final class PlacementDriver {
         }
     }
 
-    private static Decision decideCommands(LedgerState state, ClusterObservation observation, long seed) {
+    private static Decision decideCommands(
+            LedgerState state, ClusterObservation observation, long seed, long nowMillis) {
         if (!state.map().hasPlacement()) {
             List<Integer> nodeIds = Planner.placePartitions(state, observation, seed);
             if (!nodeIds.isEmpty()) {
@@ -99,10 +103,10 @@ final class PlacementDriver {
             }
         }
         Plan plan = Planner.planMoves(state, observation, seed);
-        List<LongFunction<Command>> commands = plan.moves().isEmpty()
-                ? listCompletions(state, observation)
-                : List.of(timeMillis ->
-                        new Command.ApplyMoves(timeMillis, plan.moves(), observation.collectAdoptedEpochs()));
+        List<Move> moves = MaintenanceHold.listPermittedMoves(state, plan.moves(), nowMillis);
+        List<LongFunction<Command>> commands = moves.isEmpty()
+                ? listCompletions(state, observation, !plan.moves().isEmpty())
+                : List.of(timeMillis -> new Command.ApplyMoves(timeMillis, moves, observation.collectAdoptedEpochs()));
         return new Decision(
                 commands,
                 plan.isWaitingForGate(),
@@ -110,8 +114,12 @@ final class PlacementDriver {
                         && !ReplacementGate.listDeclaredGates(state).isEmpty());
     }
 
-    private static List<LongFunction<Command>> listCompletions(LedgerState state, ClusterObservation observation) {
-        List<Operation> operations = state.listActiveOperations();
+    /** A held move may belong to any operation other than a {@code maintenance}. */
+    private static List<LongFunction<Command>> listCompletions(
+            LedgerState state, ClusterObservation observation, boolean hasHeldMoves) {
+        List<Operation> operations = state.listActiveOperations().stream()
+                .filter(operation -> !hasHeldMoves || operation.getType() == OperationType.MAINTENANCE)
+                .toList();
         if (operations.isEmpty()) {
             return List.of();
         }

@@ -1,6 +1,5 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.map.ReplicaSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +12,7 @@ import java.util.stream.Collectors;
 
 /**
  * Limits how many partitions copy data in bulk at once. That bounds memory, and completes partitions one after another
- * instead of all at the end. Partitions with the fewest live copies go first, and those below 2 go alone.
+ * instead of all at the end. Partitions go in order of {@link SyncRank}, and urgent ones go alone.
  *
  * <p>A nearly empty partition costs only a round trip. So each one that ends adds a slot, until bulk data is found again.
  */
@@ -22,15 +21,15 @@ final class BackfillSlots {
     private static final int MAX_SLOT_COUNT = LogPuller.MAX_CURSORS_PER_PULL;
 
     /** {@code sequence} is the order of arrival, which breaks ties. */
-    private record Candidate(PartitionSync partition, int liveCopies, long sequence) {
+    private record Candidate(PartitionSync partition, int rank, long sequence) {
         boolean isUrgent() {
-            return liveCopies < ReplicaSet.WRITE_QUORUM;
+            return SyncRank.isUrgent(rank);
         }
     }
 
     private final Map<PartitionSync, Candidate> candidates = new HashMap<>();
     private final NavigableSet<Candidate> queue =
-            new TreeSet<>(Comparator.comparingInt(Candidate::liveCopies).thenComparingLong(Candidate::sequence));
+            new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparingLong(Candidate::sequence));
     private final Set<PartitionSync> bulkPartitions = new HashSet<>();
     private Set<PartitionSync> holders = Set.of();
     private int slotCount = MIN_SLOT_COUNT;
@@ -69,7 +68,7 @@ final class BackfillSlots {
         return true;
     }
 
-    /** Must be called when the live copies of {@code partition} may have changed. */
+    /** Must be called when the rank of {@code partition} may have changed. */
     void refreshPriority(PartitionSync partition) {
         Candidate candidate = candidates.get(partition);
         if (candidate != null) {
@@ -89,7 +88,7 @@ final class BackfillSlots {
     }
 
     private void enqueueCandidate(PartitionSync partition, long sequence) {
-        var candidate = new Candidate(partition, partition.getLiveCopies(), sequence);
+        var candidate = new Candidate(partition, partition.getRank(), sequence);
         candidates.put(partition, candidate);
         queue.add(candidate);
     }

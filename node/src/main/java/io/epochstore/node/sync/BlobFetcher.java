@@ -55,7 +55,7 @@ final class BlobFetcher {
         this.context = context;
         this.verifier = verifier;
         this.unavailableBlobs = unavailableBlobs;
-        this.scheduler = new TransferScheduler(context.loop(), throttle, this::countLiveCopies);
+        this.scheduler = new TransferScheduler(context.loop(), throttle, this::computeRank);
         this.isReceiving = isReceiving;
         this.penalties = new SourcePenalties(context.loop());
         context.view().addListener(map -> {
@@ -129,9 +129,9 @@ final class BlobFetcher {
         countdown.decrement();
     }
 
-    private int countLiveCopies(int partition) {
+    private int computeRank(int partition) {
         ClusterMap map = context.view().getMap();
-        return map.countLiveCopies(map.getAssignment(partition));
+        return SyncRank.computeRank(map, map.getAssignment(partition));
     }
 
     private boolean isLikelyToFail(BlobSource source) {

@@ -68,6 +68,7 @@ final class PartitionSync {
     private List<NodeInfo> sourceNodes = List.of();
     private List<NodeInfo> mapNodes = List.of();
     private int liveCopies;
+    private int rank;
 
     /** The epoch for which evidence is being collected, or 0. */
     private long roundEpoch;
@@ -102,6 +103,7 @@ final class PartitionSync {
         assignment = newAssignment;
         sourceNodes = newSourceNodes;
         liveCopies = map.countLiveCopies(assignment);
+        rank = SyncRank.computeRank(map, assignment);
         if (reportEpoch != 0 && !ReportRule.isReportRelevant(map, assignment, selfId, reportEpoch)) {
             reportEpoch = 0;
         }
@@ -212,6 +214,10 @@ final class PartitionSync {
     /** Whether the cursor into the log of {@code nodeId} is still of use. */
     boolean needsCursor(int nodeId) {
         return assignment.isAssignedTo(nodeId) || sources.containsKey(nodeId);
+    }
+
+    int getRank() {
+        return rank;
     }
 
     int getLiveCopies() {

@@ -1,6 +1,5 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 
-/** Starts blob transfers in order of live copies, within a concurrency limit and the {@link RepairThrottle}. */
+/** Starts blob transfers in order of {@link SyncRank}, within a concurrency limit and the {@link RepairThrottle}. */
 final class TransferScheduler {
     private static final int MAX_ACTIVE_TRANSFERS = 16;
 
@@ -17,21 +16,21 @@ final class TransferScheduler {
         void start(Runnable completion);
     }
 
-    private record Entry(int partition, int liveCopies, long sequence, long byteCount, Transfer transfer) {}
+    private record Entry(int partition, int rank, long sequence, long byteCount, Transfer transfer) {}
 
     private final EventLoop loop;
     private final RepairThrottle throttle;
-    private final IntUnaryOperator liveCopiesByPartition;
+    private final IntUnaryOperator rankByPartition;
     private final Queue<Entry> queue =
-            new PriorityQueue<>(Comparator.comparingInt(Entry::liveCopies).thenComparingLong(Entry::sequence));
+            new PriorityQueue<>(Comparator.comparingInt(Entry::rank).thenComparingLong(Entry::sequence));
     private long nextSequence;
     private int activeCount;
     private boolean isDispatchScheduled;
 
-    TransferScheduler(EventLoop loop, RepairThrottle throttle, IntUnaryOperator liveCopiesByPartition) {
+    TransferScheduler(EventLoop loop, RepairThrottle throttle, IntUnaryOperator rankByPartition) {
         this.loop = loop;
         this.throttle = throttle;
-        this.liveCopiesByPartition = liveCopiesByPartition;
+        this.rankByPartition = rankByPartition;
     }
 
     void submit(int partition, long byteCount, Transfer transfer) {
@@ -39,7 +38,7 @@ final class TransferScheduler {
         scheduleDispatch(0);
     }
 
-    /** Orders the queued transfers by their partitions' present live copies, which a new map may have changed. */
+    /** Orders the queued transfers by their partitions' present ranks, which a new map may have changed. */
     void refreshPriorities() {
         List<Entry> entries = List.copyOf(queue);
         queue.clear();
@@ -47,7 +46,7 @@ final class TransferScheduler {
     }
 
     private void enqueue(int partition, long sequence, long byteCount, Transfer transfer) {
-        queue.add(new Entry(partition, liveCopiesByPartition.applyAsInt(partition), sequence, byteCount, transfer));
+        queue.add(new Entry(partition, rankByPartition.applyAsInt(partition), sequence, byteCount, transfer));
     }
 
     private void scheduleDispatch(long delayNanos) {
@@ -65,7 +64,7 @@ final class TransferScheduler {
         isDispatchScheduled = false;
         while (activeCount < MAX_ACTIVE_TRANSFERS && !queue.isEmpty()) {
             Entry entry = queue.element();
-            long delayNanos = throttle.tryAcquire(entry.byteCount, entry.liveCopies < ReplicaSet.WRITE_QUORUM);
+            long delayNanos = throttle.tryAcquire(entry.byteCount, SyncRank.isUrgent(entry.rank));
             if (delayNanos > 0) {
                 scheduleDispatch(delayNanos);
                 return;
