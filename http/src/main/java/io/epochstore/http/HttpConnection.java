@@ -1,9 +1,9 @@
 package io.epochstore.http;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.Priority;
 import io.epochstore.net.ChannelHandoff;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -223,7 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         writer.writeHead(head);
     }
 
-    void writeContent(ByteBuf content, Runnable onWritten) {
+    void writeContent(Payload content, Runnable onWritten) {
         restartTimeout();
         writer.writeContent(content, onWritten);
     }

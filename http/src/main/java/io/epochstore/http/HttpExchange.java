@@ -260,7 +260,7 @@ public final class HttpExchange {
     /** Borrows {@code content}. Runs {@code onWritten} once the socket has taken it, and never after a disconnect. */
     public void writeContent(Payload content, Runnable onWritten) {
         if (!isComplete) {
-            connection.writeContent(content.toRetainedBuffer(), () -> {
+            connection.writeContent(content, () -> {
                 if (!isComplete) {
                     runGuarded(onWritten);
                 }

@@ -1,5 +1,8 @@
 package io.epochstore.http;
 
+import io.epochstore.core.Payload;
+import io.epochstore.core.SealedRange;
+import io.epochstore.net.RangeRegion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -7,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCounted;
 
 /** Writes one connection's responses, and tracks what its socket has not taken yet. A failed write closes the channel. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -57,10 +61,20 @@ final class ResponseWriter {
         channel.write(channel.alloc().ioBuffer(head.length).writeBytes(head), channel.voidPromise());
     }
 
-    /** Takes over {@code content}, and runs {@code onWritten} once the socket has taken all of it. */
-    void writeContent(ByteBuf content, Runnable onWritten) {
-        limitSocketBuffer(content.readableBytes());
-        writePieces(content, onWritten);
+    /** Borrows {@code content}, and runs {@code onWritten} once the socket has taken all of it. */
+    void writeContent(Payload content, Runnable onWritten) {
+        limitSocketBuffer(content.getLength());
+        Runnable onEnded = () -> {
+            if (channel.isActive()) {
+                onWritten.run();
+            }
+        };
+        SealedRange sealed = content.findSealedRange();
+        if (sealed == null || isEncrypted) {
+            writePieces(content.toRetainedBuffer(), onEnded);
+        } else if (tryWrite(new RangeRegion(sealed.range()), 0, onEnded)) {
+            onEnded.run();
+        }
     }
 
     /** Lets the kernel take about one chunk ahead. It would otherwise buffer megabytes for each slow reader. */
@@ -72,17 +86,15 @@ final class ResponseWriter {
         }
     }
 
-    private void writePieces(ByteBuf content, Runnable onWritten) {
+    private void writePieces(ByteBuf content, Runnable onEnded) {
         while (content.isReadable() && channel.isActive()) {
             int length = isEncrypted ? Math.min(content.readableBytes(), MAX_COPIED_BYTES) : content.readableBytes();
-            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writePieces(content, onWritten))) {
+            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writePieces(content, onEnded))) {
                 return;
             }
         }
         content.release();
-        if (channel.isActive()) {
-            onWritten.run();
-        }
+        onEnded.run();
     }
 
     /** Signals the end of the last response. TLS omits it, since many clients then stop sending with an error. */
@@ -93,7 +105,7 @@ final class ResponseWriter {
     }
 
     /** Returns true if the write has ended. Otherwise runs {@code continuation} when it does, also after a failure. */
-    private boolean tryWrite(ByteBuf bytes, int chargedBytes, Runnable continuation) {
+    private boolean tryWrite(ReferenceCounted bytes, int chargedBytes, Runnable continuation) {
         ChannelFuture write = channel.writeAndFlush(bytes);
         if (write.isDone()) {
             closeOnFailure(write);

@@ -6,6 +6,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.http.HttpExchange;
+import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ByteRange;
 import io.epochstore.node.service.Download;
@@ -28,13 +29,15 @@ final class BlobResponse implements Download.Listener {
     private final HttpExchange exchange;
     private final Digest digest;
     private final boolean isPrivate;
+    private final HotBlobCache smallBlobs;
     private final Preconditions preconditions;
     private final @Nullable ByteRange range;
     private long blobSize;
     private long length;
     private boolean hasContent;
 
-    BlobResponse(HttpExchange exchange, Digest digest, boolean isPrivate) {
+    BlobResponse(HttpExchange exchange, Digest digest, boolean isPrivate, HotBlobCache smallBlobs) {
+        this.smallBlobs = smallBlobs;
         this.exchange = exchange;
         this.digest = digest;
         this.isPrivate = isPrivate;
@@ -47,7 +50,7 @@ final class BlobResponse implements Download.Listener {
                 || preconditions.failsIfMatch()
                 || preconditions.failsIfNoneMatch()) {
             service.readSize(digest, result -> dispatchResult(result, this::sendWithoutContent));
-        } else {
+        } else if (!trySendCachedBlob()) {
             Download download =
                     service.createDownload(digest, Objects.requireNonNullElse(range, ByteRange.WHOLE), this);
             exchange.addCompletionListener(download::cancel);
@@ -70,7 +73,11 @@ final class BlobResponse implements Download.Listener {
         boolean isFirstChunk = !hasContent;
         hasContent = true;
         if (length <= Limits.MAX_INLINE_BYTES && content.getLength() == length) {
-            exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, content.toArray());
+            byte[] bytes = content.toArray();
+            if (length == blobSize) {
+                smallBlobs.recordRead(digest, bytes);
+            }
+            exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes);
             onWritten.run();
             return;
         }
@@ -83,6 +90,14 @@ final class BlobResponse implements Download.Listener {
     @Override
     public void handleResult(GetResult result) {
         dispatchResult(result, _ -> endResponse());
+    }
+
+    private boolean trySendCachedBlob() {
+        byte[] bytes = range == null ? smallBlobs.findBlob(digest) : null;
+        if (bytes != null) {
+            exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes);
+        }
+        return bytes != null;
     }
 
     private void dispatchResult(GetResult result, LongConsumer onFound) {

@@ -18,6 +18,7 @@ import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
+import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ChunkCache;
 import io.epochstore.node.service.FingerprintTable;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -45,6 +47,9 @@ public final class Gateway implements AutoCloseable {
      * fetch each chunk three times from replicas whose links are saturated.
      */
     private static final Duration CACHE_LOAD_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Bounds the time for which a cached blob hides the damage or loss of its stored copies from readers. */
+    private static final long SMALL_CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record Shard(NettyEventLoop loop, ProtocolClient client) {}
 
@@ -130,7 +135,9 @@ public final class Gateway implements AutoCloseable {
         NettyEventLoop loop = shard.loop();
         var service = new BlobService(
                 loop, shard.client(), resources, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
-        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service), service.getBudget());
+        var smallBlobs = new HotBlobCache(
+                isBulk ? 0 : limits.smallCacheBytes(), () -> loop.readNanos() / SMALL_CACHE_LIFETIME_NANOS);
+        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service, smallBlobs), service.getBudget());
     }
 
     private Shard startShard(String threadName, boolean isBulk, Duration timeout) {
@@ -153,10 +160,10 @@ public final class Gateway implements AutoCloseable {
         return shards.getLast();
     }
 
-    private Router createRouter(NettyEventLoop loop, BlobService service) {
+    private Router createRouter(NettyEventLoop loop, BlobService service, HotBlobCache smallBlobs) {
         AccessPolicy readPolicy = config.createAccessPolicy(Role.READ);
         AccessPolicy writePolicy = config.createAccessPolicy(Role.WRITE);
-        var downloads = new DownloadHandler(service, config.credentials() != null);
+        var downloads = new DownloadHandler(service, config.credentials() != null, smallBlobs);
         var uploads = new UploadHandler(loop, service);
         var findMissing = new FindMissingHandler(loop, service);
         var lfs = new LfsBatchHandler(service, writePolicy, config.getScheme(), null);

@@ -9,6 +9,7 @@ import io.epochstore.core.Limits;
  * @param bulkLoopBytes that of each loop that serves large transfers
  * @param maxChunkCount the chunks that each bulk loop may be sending to replicas
  * @param cacheBytes the capacity of the cache of hot large blobs
+ * @param smallCacheBytes that of each request loop's cache of small blobs
  */
 record GatewayLimits(
         int maxConnectionCount,
@@ -16,7 +17,8 @@ record GatewayLimits(
         int bulkLoopCount,
         long bulkLoopBytes,
         int maxChunkCount,
-        long cacheBytes) {
+        long cacheBytes,
+        long smallCacheBytes) {
     /** Covers the objects of a connection, with its TLS session. */
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
 
@@ -37,6 +39,7 @@ record GatewayLimits(
                 bulkLoopCount,
                 bulkBytes / bulkLoopCount,
                 Math.clamp(heapBytes / 12 / bulkLoopCount / Limits.CHUNK_BYTES, MIN_CHUNK_COUNT, Integer.MAX_VALUE),
-                heapBytes / 8);
+                heapBytes / 8,
+                heapBytes / 32 / threadCount);
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * trace or free. A hash table has the position of each record. A first read leaves only a slot without a record, which
  * keeps the blobs that are read once from displacing the others.
  */
-final class HotBlobCache {
+public final class HotBlobCache {
     static final int PAGE_BYTES = 4 * Limits.MAX_INLINE_BYTES;
     private static final int SLOT_COUNT = 1 << 15;
     private static final int BUCKET_SLOT_COUNT = 8;
@@ -37,7 +37,7 @@ final class HotBlobCache {
     private final @Nullable ByteBuffer[] pages;
     private final long[] slots = new long[SLOT_COUNT];
     private final LongSupplier removalCount;
-    private final Predicate<Digest> isHeld;
+    private final @Nullable Predicate<Digest> isHeld;
 
     /** The position of the next record. Positions only rise, and wrap around in {@link #pages}. */
     private long endPosition = ALIGNMENT_BYTES;
@@ -48,14 +48,19 @@ final class HotBlobCache {
      * @param removalCount changes whenever the store stops holding some blob
      * @param isHeld whether the store has an intact copy
      */
-    HotBlobCache(int pageCount, LongSupplier removalCount, Predicate<Digest> isHeld) {
+    HotBlobCache(int pageCount, LongSupplier removalCount, @Nullable Predicate<Digest> isHeld) {
         this.pages = new ByteBuffer[pageCount];
         this.removalCount = removalCount;
         this.isHeld = isHeld;
     }
 
+    /** Creates a cache that is independent of any store, and whose records end when {@code generation} changes. */
+    public HotBlobCache(long capacityBytes, LongSupplier generation) {
+        this(Math.clamp(capacityBytes / PAGE_BYTES, 2, Integer.MAX_VALUE), generation, null);
+    }
+
     /** Returns a copy of the content, or null. */
-    byte @Nullable [] findBlob(Digest digest) {
+    public byte @Nullable [] findBlob(Digest digest) {
         long slot = slots[findSlotIndex(digest)];
         long position = getPosition(slot);
         if (!hasFingerprint(slot, digest)
@@ -69,7 +74,7 @@ final class HotBlobCache {
             return null;
         }
         if (page.getLong(offset + REMOVAL_COUNT_OFFSET) != removalCount.getAsLong()) {
-            if (!isHeld.test(digest)) {
+            if (isHeld == null || !isHeld.test(digest)) {
                 return null;
             }
             page.putLong(offset + REMOVAL_COUNT_OFFSET, removalCount.getAsLong());
@@ -79,10 +84,10 @@ final class HotBlobCache {
     }
 
     /** Records that the store has served {@code content}, a whole blob of up to {@link Limits#MAX_INLINE_BYTES}. */
-    void recordRead(Digest digest, byte[] content) {
+    public void recordRead(Digest digest, byte[] content) {
         int index = findSlotIndex(digest);
         long fingerprint = digest.word3() & FINGERPRINT_MASK;
-        slots[index] = hasFingerprint(slots[index], digest) && isHeld.test(digest)
+        slots[index] = hasFingerprint(slots[index], digest) && (isHeld == null || isHeld.test(digest))
                 ? fingerprint | HAS_RECORD | (appendRecord(digest, content) / ALIGNMENT_BYTES)
                 : fingerprint | (endPosition / ALIGNMENT_BYTES);
     }

@@ -6,9 +6,8 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.runtime.EventLoop;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The chunks of hot large blobs, in a node's memory, whether or not it is their replica. Only downloads read it, so a cached
@@ -40,6 +41,7 @@ public final class ChunkCache {
     /** Until then only a far hotter blob displaces a chunk. That bounds the loads of a working set which does not fit. */
     static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
     private static final int DISPLACEMENT_FACTOR = 4;
     private static final int MAX_EVICTION_CANDIDATES = 32;
 
@@ -51,12 +53,12 @@ public final class ChunkCache {
     private static final class Entry {
         final long blobSize;
         final int length;
-        final List<Consumer<@Nullable ByteBuf>> waiters = new ArrayList<>();
+        final List<Consumer<@Nullable SealedChunk>> waiters = new ArrayList<>();
         long lastUseNanos;
 
         /** Null while it is loaded. */
         @Nullable
-        ByteBuf content;
+        SealedChunk content;
 
         Entry(long blobSize, int length) {
             this.blobSize = blobSize;
@@ -78,7 +80,7 @@ public final class ChunkCache {
     private long usedBytes;
 
     public ChunkCache(long capacityBytes, Loader loader) {
-        this.capacityBytes = capacityBytes;
+        this.capacityBytes = SealedChunk.isSupported() ? capacityBytes : 0;
         this.loader = loader;
     }
 
@@ -125,8 +127,8 @@ public final class ChunkCache {
             long offset,
             int length,
             Consumer<@Nullable Payload> callback) {
-        Consumer<@Nullable ByteBuf> lender = chunk -> lendRange(chunk, offset, length, callback);
-        ByteBuf retainedChunk;
+        Consumer<@Nullable SealedChunk> lender = chunk -> lendRange(chunk, offset, length, callback);
+        SealedChunk retainedChunk;
         synchronized (this) {
             Entry entry = loadChunks(digest, blobSize, getChunkIndex(offset), loop.readNanos());
             if (entry != null && entry.content == null) {
@@ -139,13 +141,13 @@ public final class ChunkCache {
     }
 
     private static void lendRange(
-            @Nullable ByteBuf retainedChunk, long offset, int length, Consumer<@Nullable Payload> callback) {
+            @Nullable SealedChunk retainedChunk, long offset, int length, Consumer<@Nullable Payload> callback) {
         if (retainedChunk == null) {
             callback.accept(null);
             return;
         }
         try {
-            callback.accept(new Payload(List.of(retainedChunk.slice((int) (offset % Limits.CHUNK_BYTES), length))));
+            callback.accept(retainedChunk.getRange((int) (offset % Limits.CHUNK_BYTES), length));
         } finally {
             retainedChunk.release();
         }
@@ -198,13 +200,17 @@ public final class ChunkCache {
         return true;
     }
 
-    /** Copies the content, since slices of a socket's pooled buffers would pin more memory than they hold. */
-    private void completeLoad(Key key, ChunkResult result) {
-        ByteBuf copy = null;
-        if (result instanceof ChunkResult.Chunk(Payload content)) {
-            copy = Unpooled.directBuffer(content.getLength(), content.getLength());
-            content.writeTo(copy);
+    private static @Nullable SealedChunk copyChunk(ChunkResult result) {
+        try {
+            return result instanceof ChunkResult.Chunk(Payload content) ? SealedChunk.copyContent(content) : null;
+        } catch (IOException e) {
+            LOG.debug("cannot cache a chunk", e);
+            return null;
         }
+    }
+
+    private void completeLoad(Key key, ChunkResult result) {
+        SealedChunk copy = copyChunk(result);
         synchronized (this) {
             Entry entry = Objects.requireNonNull(entries.get(key));
             entry.content = copy;

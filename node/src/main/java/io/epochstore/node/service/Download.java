@@ -35,7 +35,7 @@ public final class Download {
     private final ByteRange range;
     private final Listener listener;
     private final DownloadWindow window;
-    private long length;
+    private long blobSize;
     private boolean isEnded;
 
     /** The client's callback while the listener writes a chunk. */
@@ -102,12 +102,12 @@ public final class Download {
 
         @Override
         public DownloadVerifier createVerifier(EventLoop loop, Digest blobDigest) {
-            return service.fingerprints.createVerifier(loop, blobDigest);
+            return service.fingerprints.createVerifier(loop, blobDigest, blobSize);
         }
 
         @Override
         public void beginBlob(long size) {
-            length = range.getLength(size);
+            blobSize = size;
             if (!isEnded) {
                 listener.beginBlob(size);
             }
@@ -118,7 +118,7 @@ public final class Download {
             if (isEnded) {
                 callback.accept(CANCELLED);
             } else {
-                callback.accept(length > Limits.MAX_INLINE_BYTES ? window.open() : null);
+                callback.accept(range.getLength(blobSize) > Limits.MAX_INLINE_BYTES ? window.open() : null);
             }
         }
 

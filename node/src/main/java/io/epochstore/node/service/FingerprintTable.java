@@ -2,12 +2,11 @@ package io.epochstore.node.service;
 
 import io.epochstore.client.DownloadVerifier;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.SealedRange;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.OptionalLong;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
 
 /**
  * The checksums of the large blobs whose SHA-256 this node has verified lately. A further download compares only those, at a
@@ -21,19 +20,34 @@ public final class FingerprintTable {
 
     private static final int SLOT_WORD_COUNT = DIGEST_WORD_COUNT + 1;
 
+    /** Odd, so that a change of any one chunk's fingerprint changes the blob's. */
+    private static final long CHUNK_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
     private final long[] words = new long[SLOT_COUNT * SLOT_WORD_COUNT];
 
-    DownloadVerifier createVerifier(EventLoop loop, Digest digest) {
+    DownloadVerifier createVerifier(EventLoop loop, Digest digest, long blobSize) {
         OptionalLong expected = findFingerprint(digest);
         DownloadVerifier hasher = expected.isEmpty() ? DownloadVerifier.createHashing(loop, digest) : null;
-        // Two polynomials give 64 bits, so that damage which the store's CRC32C misses is still found.
-        Checksum high = new CRC32C();
-        Checksum low = new CRC32();
+        var chunk = new ChunkFingerprint();
         return new DownloadVerifier() {
+            private long byteCount;
+            private long fingerprint;
+
+            /** No content spans two chunks. */
             @Override
             public void addChunk(Payload content, Runnable callback) {
-                content.forEachPart(high::update);
-                content.forEachPart(low::update);
+                boolean beginsChunk = byteCount % Limits.CHUNK_BYTES == 0;
+                byteCount += content.getLength();
+                boolean endsChunk = byteCount % Limits.CHUNK_BYTES == 0 || byteCount == blobSize;
+                SealedRange sealed = content.findSealedRange();
+                if (!endsChunk) {
+                    chunk.addBytes(content);
+                } else {
+                    fingerprint = fingerprint * CHUNK_MULTIPLIER
+                            + (beginsChunk && sealed != null
+                                    ? sealed.fingerprint()
+                                    : chunk.addBytes(content).finishChunk());
+                }
                 if (hasher == null) {
                     callback.run();
                 } else {
@@ -43,7 +57,7 @@ public final class FingerprintTable {
 
             @Override
             public boolean verifyBlob() {
-                long fingerprint = (high.getValue() << Integer.SIZE) | low.getValue();
+
                 if (hasher == null) {
                     return fingerprint == expected.orElseThrow();
                 }

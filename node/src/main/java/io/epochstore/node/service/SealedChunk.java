@@ -1,0 +1,97 @@
+package io.epochstore.node.service;
+
+import io.epochstore.core.FileRange;
+import io.epochstore.core.Payload;
+import io.epochstore.core.SealedRange;
+import io.epochstore.core.process.CFunction;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/**
+ * A copy of one chunk in an anonymous file in memory, which is written once. A socket keeps the pages that it is sending even
+ * after the file is closed, so {@code sendfile} can never send other bytes.
+ */
+final class SealedChunk extends UnpooledDirectByteBuf {
+    private static final CFunction MEMFD_CREATE = new CFunction("memfd_create");
+    private static final CFunction CLOSE = new CFunction("close");
+    private static final int MFD_CLOEXEC = 1;
+
+    private final FileChannel file;
+    private final Arena arena;
+    private final long fingerprint;
+
+    private SealedChunk(FileChannel file, Arena arena, ByteBuffer mapping) {
+        super(UnpooledByteBufAllocator.DEFAULT, mapping, mapping.capacity());
+        this.file = file;
+        this.arena = arena;
+        fingerprint =
+                new ChunkFingerprint().addBytes(new Payload(List.of(this))).finishChunk();
+    }
+
+    static boolean isSupported() {
+        return MEMFD_CREATE.isSupported();
+    }
+
+    /** Returns a chunk that the caller releases. */
+    static SealedChunk copyContent(Payload content) throws IOException {
+        FileChannel file = createFile();
+        try {
+            ByteBuffer[] parts = content.toByteBuffers();
+            while (file.position() < content.getLength()) {
+                file.write(parts);
+            }
+            // Netty refuses to wrap a read-only mapping.
+            Arena arena = Arena.ofShared();
+            return new SealedChunk(
+                    file,
+                    arena,
+                    file.map(FileChannel.MapMode.PRIVATE, 0, content.getLength(), arena)
+                            .asByteBuffer());
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Returns a view that is borrowed from this chunk. */
+    Payload getRange(int offset, int length) {
+        return new Payload(
+                slice(offset, length), new SealedRange(new FileRange(file, this, offset, length, null), fingerprint));
+    }
+
+    @Override
+    protected void deallocate() {
+        super.deallocate();
+        arena.close();
+        try {
+            file.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static FileChannel createFile() throws IOException {
+        int descriptor;
+        try (Arena nameArena = Arena.ofConfined()) {
+            descriptor =
+                    MEMFD_CREATE.call(nameArena.allocateFrom("epochstore-cache").address(), MFD_CLOEXEC, 0, 0, 0);
+        }
+        if (descriptor < 0) {
+            throw new IOException("memfd_create failed: errno=" + -descriptor);
+        }
+        try {
+            return FileChannel.open(
+                    Path.of("/proc/self/fd/" + descriptor), StandardOpenOption.READ, StandardOpenOption.WRITE);
+        } finally {
+            CLOSE.call(descriptor, 0, 0, 0, 0);
+        }
+    }
+}
