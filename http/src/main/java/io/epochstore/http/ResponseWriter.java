@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -20,12 +21,16 @@ final class ResponseWriter {
 
     private static final long MIN_SOCKET_LIMIT_BYTES = 256 << 10;
 
+    /** IPTOS_THROUGHPUT. Linux queues such packets behind those of small responses on a saturated link. */
+    private static final int BULK_TYPE_OF_SERVICE = 0x08;
+
     private final Channel channel;
     private final boolean isEncrypted;
     private final Runnable progressListener;
     private int pendingWriteCount;
     private long unsentBytes;
     private long socketLimitBytes;
+    private boolean isBulk;
 
     /** Creates a writer that calls {@code progressListener} when the socket takes a write that had to wait. */
     ResponseWriter(Channel channel, Runnable progressListener) {
@@ -49,6 +54,7 @@ final class ResponseWriter {
     }
 
     void writeMessage(byte[] head, byte[] content) {
+        setBulk(false);
         int byteCount = head.length + content.length;
         ByteBuf message = content.length <= MAX_COPIED_BYTES
                 ? channel.alloc().ioBuffer(byteCount).writeBytes(head).writeBytes(content)
@@ -63,6 +69,7 @@ final class ResponseWriter {
 
     /** Borrows {@code content}, and runs {@code onWritten} once the socket has taken all of it. */
     void writeContent(Payload content, Runnable onWritten) {
+        setBulk(true);
         limitSocketBuffer(content.getLength());
         Runnable onEnded = () -> {
             if (channel.isActive()) {
@@ -74,6 +81,13 @@ final class ResponseWriter {
             writePieces(content.toRetainedBuffer(), onEnded);
         } else if (tryWrite(new RangeRegion(sealed.range()), 0, onEnded)) {
             onEnded.run();
+        }
+    }
+
+    private void setBulk(boolean isNowBulk) {
+        if (isBulk != isNowBulk && channel.isActive()) {
+            isBulk = isNowBulk;
+            channel.config().setOption(ChannelOption.IP_TOS, isBulk ? BULK_TYPE_OF_SERVICE : 0);
         }
     }
 
