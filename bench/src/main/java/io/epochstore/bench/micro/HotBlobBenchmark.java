@@ -1,6 +1,5 @@
 package io.epochstore.bench.micro;
 
-import org.HdrHistogram.Histogram;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.bench.driver.BlobDriver;
@@ -26,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
