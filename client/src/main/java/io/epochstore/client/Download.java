@@ -136,7 +136,8 @@ final class Download {
             target = (Payload content, Consumer<@Nullable Failed> written) ->
                     writeHashedChunk(verifier, content, written);
         }
-        new ChunkPipeline(context, source, verifier == null ? null : verifier::addChunk, target, budget, 1)
+        ChunkBudget attemptBudget = source instanceof RemoteCacheSource caches ? caches.limitBudget(budget) : budget;
+        new ChunkPipeline(context, source, verifier == null ? null : verifier::addChunk, target, attemptBudget, 1)
                 .start(range.offset(), range.offset() + range.getLength(size), error -> {
                     if (hasDigestMismatch && source instanceof RemoteCacheSource caches) {
                         caches.reportDamage();

@@ -9,6 +9,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.ReportDownload;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import java.util.ArrayList;
@@ -29,6 +30,14 @@ final class RemoteCacheSource implements BlobSource {
 
     /** With this many other nodes, the replicas' links are left for filling the caches. */
     private static final int MIN_NON_REPLICA_COUNT = 4 * ReplicaSet.SIZE;
+
+    /** A download of a hot blob has only this much in flight, so that all its readers fit into a node's memory budget. */
+    private static final int MAX_HOT_READ_BYTES = Limits.CHUNK_BYTES / 2;
+
+    /** A cached read may wait for a load from a saturated replica, to which giving up would only add. */
+    private static final int TIMEOUT_FACTOR = 4;
+
+    private static final int MAX_CACHE_ATTEMPTS = 3;
 
     private final OperationContext context;
     private final Digest digest;
@@ -63,9 +72,9 @@ final class RemoteCacheSource implements BlobSource {
             // The read that found the blob has probably returned this chunk.
             replicas.readChunk(offset, length, callback);
         } else if (deferredReads != null) {
-            deferredReads.add(() -> routeRead(offset, length, callback));
+            deferredReads.add(() -> routeRead(offset, length, 0, callback));
         } else {
-            routeRead(offset, length, callback);
+            routeRead(offset, length, 0, callback);
         }
         if (context.loop.readNanos() - nextReportNanos >= 0) {
             nextReportNanos = context.loop.readNanos() + ReportDownload.INTERVAL_NANOS;
@@ -77,15 +86,35 @@ final class RemoteCacheSource implements BlobSource {
         }
     }
 
+    /** Returns a budget that permits one small read at a time while the blob is hot. */
+    ChunkBudget limitBudget(ChunkBudget budget) {
+        return new ChunkBudget() {
+            @Override
+            public int reserveChunk(int maxLength, boolean isRequired) {
+                if (cacheCount == 0) {
+                    return budget.reserveChunk(maxLength, isRequired);
+                }
+                return isRequired ? budget.reserveChunk(Math.min(maxLength, MAX_HOT_READ_BYTES), true) : 0;
+            }
+
+            @Override
+            public void releaseChunk(int length) {
+                budget.releaseChunk(length);
+            }
+        };
+    }
+
     /** Has every node that has served a chunk drop the blob from its cache. */
     void reportDamage() {
         servingPeers.forEach(peer -> peer.reportDamage(digest));
     }
 
-    /** A failure keeps the last count, since a replica that does not answer needs the caches most. */
+    /** A replica that does not answer needs the caches most, so a failure keeps the last count, or assumes a hot blob. */
     private void handleDemand(Response response) {
-        if (!(response instanceof Response.Failure)) {
+        if (!(response instanceof Response.Failure failure)) {
             cacheCount = response instanceof Response.HotBlob(int count) ? count : 0;
+        } else if (deferredReads != null && failure.code() == ErrorCode.TIMEOUT) {
+            cacheCount = Integer.MAX_VALUE;
         }
         List<Runnable> reads = deferredReads;
         deferredReads = null;
@@ -95,22 +124,24 @@ final class RemoteCacheSource implements BlobSource {
     }
 
     /** A cached read is not hedged: on saturated links every read is slow, and a second copy would halve the goodput. */
-    private void routeRead(long offset, int length, Consumer<ChunkResult> callback) {
-        Peer peer = cacheCount <= 0 ? null : chooseCache(offset / STRIPE_BYTES);
+    private void routeRead(long offset, int length, int attemptIndex, Consumer<ChunkResult> callback) {
+        Peer peer = attemptIndex < Math.min(cacheCount, MAX_CACHE_ATTEMPTS)
+                ? chooseCache(offset / STRIPE_BYTES, attemptIndex)
+                : null;
         if (peer == null) {
             replicas.readChunk(offset, length, callback);
             return;
         }
         long sendNanos = context.loop.readNanos();
         var request = new BlobRequest.Read(context.router.getEpoch(), digest, offset, length, false, getSize());
-        peer.sendRequest(Lane.BULK, request, context.chunkTimeoutNanos, response -> {
+        peer.sendRequest(Lane.BULK, request, TIMEOUT_FACTOR * context.chunkTimeoutNanos, response -> {
             if (response instanceof Response.Content content
                     && content.payload().getLength() == length) {
                 servingPeers.add(peer);
                 context.readPacer.recordLatency(length, context.loop.readNanos() - sendNanos);
                 callback.accept(new ChunkResult.Chunk(content.payload()));
             } else {
-                replicas.readChunk(offset, length, callback);
+                routeRead(offset, length, attemptIndex + 1, callback);
             }
         });
     }
@@ -119,10 +150,10 @@ final class RemoteCacheSource implements BlobSource {
      * Each stripe has the next {@link #cacheCount} nodes of a ring, so a blob can exceed one node's cache. A reader moves one
      * position for each stripe, which loads the nodes more evenly than a random choice.
      */
-    private @Nullable Peer chooseCache(long stripeIndex) {
+    private @Nullable Peer chooseCache(long stripeIndex, int attemptIndex) {
         List<NodeInfo> nodes = listCacheNodes();
         int copyCount = Math.min(cacheCount, nodes.size());
-        for (int step = 0; step < copyCount; step++) {
+        for (int step = attemptIndex; step < attemptIndex + copyCount; step++) {
             long position =
                     (int) digest.word2() + stripeIndex * copyCount + (readerIndex + stripeIndex + step) % copyCount;
             Peer peer = context.router.getPeer(nodes.get(Math.floorMod(position, nodes.size())));

@@ -106,7 +106,7 @@ public final class HotBlobBenchmark implements Callable<Integer> {
         addSmallLatencies(figures, "baseline");
         double seconds = measureDownloads(hotBlob);
         addSmallLatencies(figures, "small");
-        double megabytesPerSecond = clientCount * (blobBytes / 1e6) / seconds;
+        double megabytesPerSecond = Math.max(0, clientCount - problems.size()) * (blobBytes / 1e6) / seconds;
         figures.put("seconds", seconds);
         figures.put("mb_per_s", megabytesPerSecond);
         figures.put("percent_of_links", 100 * megabytesPerSecond * Byte.SIZE / linkMegabits / hosts.size());
