@@ -201,7 +201,7 @@ public final class ProtocolClient {
         int firstIndex = route.getLocalIndex() < 0 ? startIndex : route.getLocalIndex();
         return IntStream.range(firstIndex, firstIndex + ReplicaSet.SIZE)
                 .mapToObj(index -> index % ReplicaSet.SIZE)
-                .min(Comparator.comparing(route::isAvoided).thenComparing(route::getRank))
+                .min(Comparator.comparing(route::isAvoided).thenComparingInt(route::getRank))
                 .orElseThrow();
     }
 

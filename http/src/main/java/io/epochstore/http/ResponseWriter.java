@@ -3,11 +3,11 @@ package io.epochstore.http;
 import io.epochstore.core.Payload;
 import io.epochstore.core.SealedRange;
 import io.epochstore.net.RangeRegion;
+import io.epochstore.net.TypeOfService;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -20,9 +20,6 @@ final class ResponseWriter {
     private static final int MAX_COPIED_BYTES = 64 << 10;
 
     private static final long MIN_SOCKET_LIMIT_BYTES = 256 << 10;
-
-    /** IPTOS_THROUGHPUT. Linux queues such packets behind those of small responses on a saturated link. */
-    private static final int BULK_TYPE_OF_SERVICE = 0x08;
 
     private final Channel channel;
     private final boolean isEncrypted;
@@ -85,9 +82,9 @@ final class ResponseWriter {
     }
 
     private void setBulk(boolean isNowBulk) {
-        if (isBulk != isNowBulk && channel.isActive()) {
+        if (isBulk != isNowBulk) {
             isBulk = isNowBulk;
-            channel.config().setOption(ChannelOption.IP_TOS, isBulk ? BULK_TYPE_OF_SERVICE : 0);
+            TypeOfService.setBulk(channel, isBulk);
         }
     }
 
