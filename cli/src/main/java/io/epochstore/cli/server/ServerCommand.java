@@ -69,7 +69,6 @@ public final class ServerCommand extends ProcessCommand {
         try {
             ClassInitializer.initializeNodeClasses();
             marker.deleteFile();
-            WarmUp.warmUp(node);
             process = NodeProcess.start(node, jvmNodeCount);
         } catch (IOException | RuntimeException e) {
             closeCredentials(node);
