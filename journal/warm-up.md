@@ -1,0 +1,73 @@
+# Cold code
+
+## Problem
+
+In its first 45 s under churn, a node compiles about 5,000 methods with C1 and 1,500 with C2, and discards about 100 optimized ones. The compilers take 55% of its
+CPU time in the first 8 s. None of the remedies below was kept.
+
+The machines were 8-vCPU AMD EPYC guests whose host withheld up to 2 CPUs, so only large differences show.
+
+## A restart of all servers
+
+Eight nodes and three members shared 3 CPUs, and were killed and started at 250,000 ops/s with 2% PUTs. That is about half of the warm peak of an earlier run, which was 510,000 or
+more. They were ready 14 to 22 s after the start. Each line is one run.
+
+| Training | Options | Goodput in each second after ready, % | Nodes' C2 time in those 10 s | CPUs withheld |
+|---|---|---|---|---|
+| Present | Present | 12, 13, 22, 44, 79, 86, 97, 98 | 10.3 s | 0.4 |
+| Present | Only C1 | 99, 99, 99, 100, 100, 100, 100, 100 | None | 0.2 |
+| Present | Late C2 | 21, 70, 97, 98, 99, 100, 100, 100 | 4.6 s | 0.5 |
+| Extended | Present | 27, 20, 12, 8, 4, 12, 23, 25 | 8.4 s | 1.8 |
+| Extended | Present | 6, 14, 10, 3, 1, 4, 21, 42 | 9.1 s | 1.0 |
+| Extended | Late C2 | 44, 20, 27, 82, 95, 98, 84, 97 | 5.8 s | 0.4 |
+| Extended | Late C2 | 48, 20, 26, 65, 94, 94, 98, 98 | 5.3 s | 0.6 |
+| Extended | Late C2 | 83, 64, 28, 20, 70, 80, 74, 97 | 5.2 s | 0.1 |
+
+In the first run the compilers used 32 s of CPU time after ready, and 3 CPUs have 15 s in the 5 s within which latency should be normal.
+With only C1 the GET p99 was still about 250 ms after 20 s, against 32 ms at the end of the first run.
+
+"Late C2" is `Tier2InvokeNotifyFreqLog=15`, `Tier2BackedgeNotifyFreqLog=18`, `Tier4InvocationThreshold=30000`, `Tier4MinInvocationThreshold=3000`,
+`Tier4CompileThreshold=90000`, `Tier4BackEdgeThreshold=200000`, `PerMethodTrapLimit=1` and `PerBytecodeTrapLimit=1`. It recovers sooner, but full speed comes later:
+
+| With TLS and the extended training, alternating | Present options | Late C2 |
+|---|---|---|
+| 4 KiB mix after 20 s of load, µs/op | 54; 58; 52 | 67; 73; 65 |
+| 1 MiB PUT/s | 146; 131; 137 | 147; 118; 135 |
+
+## Options under churn
+
+Five nodes and three members on 6 CPUs, for 20 s, with a pause, a drain, an add, a kill and a restart. One run each. No row had a tail that could be told from the noise.
+
+| Load | Options | Nodes' C2 (s) | Loops (s) |
+|---|---|---|---|
+| 80,000 ops/s, TLS | Present | 13.7 | 39.6 |
+| | Trap limits of 1 | 12.8 | 39.5 |
+| | Late C2 | 11.1 | 42.7 |
+| | Late C2, and about half the inlining limits | 7.4 | 44.8 |
+| 40,000 ops/s | Present | 14.4 | 35.8 |
+| | `AOTCompileEagerly` with `SkipTier2IfPossible` | 13.2 | 34.7 |
+| | Half the inlining limits, and fewer loop optimizations; 2.6 CPUs withheld | 9.5 | 31.9 |
+
+## An extended training
+
+Commit "Train the servers' cache with TLS, HTTPS, bursts and uploads", reverted, runs the scenario with and without TLS. The guess was that TLS servers
+would start sooner and compile less. They did neither; the cause was not profiled.
+
+| With TLS, alternating | Present | Extended |
+|---|---|---|
+| A node's CPU time until a new cluster is ready (s) | 5.7; 6.5; 6.2 | 7.0; 6.8; 7.2 |
+| Nodes' C2 time under churn (s) | 14.1; 14.1 | 15.7; 15.8 |
+| Training time (s), not alternating | 66; 70 | 120; 99 |
+
+Its first version, which the restarts and churn runs used, wrote the uploads as a preload, and one timeout on a busy machine failed the training. Its effect on HTTP and on a burst of uploads was not timed.
+
+## A warm-up inside the process
+
+Commit "Warm a new node on a temporary cluster in its JVM", reverted, runs that scenario before a node with an empty directory starts. With five nodes on 6 CPUs it had not finished
+after 60 s, and had cost each about 76 s of CPU time, against the 4 s that a node compiles during the churn run. Its sockets also took ports of the real nodes, which lay in that guest's
+ephemeral range. So the cluster never started, and the gain is unknown. A cheaper warm-up would need no ledger and no load generator.
+
+## Not tried
+
+Many traps are at call sites whose receivers are lambdas or generated codecs, and in the classes that the JVM generates for a pattern `switch`, as in `StorageNode.handleRequest` and
+`ConnectionAdmission`. The cache seems to keep no profile of those classes. A ramp of a new node's share of the load was not built.
