@@ -49,7 +49,7 @@ class Copy:
 def list_intact_copies(data_directory):
     """Returns the copies whose content matches their digest. A released copy counts until its space is reclaimed."""
     copies = []
-    for path in (*data_directory.glob("store/*.segment"), *data_directory.glob("store/*.blob")):
+    for path in (*data_directory.glob("store/*.segment"), *data_directory.glob("store/**/*.blob")):
         with contextlib.suppress(FileNotFoundError):
             status = path.stat()
             copies += _scan_file(path, (status.st_ino, status.st_size, status.st_ctime_ns))
@@ -60,7 +60,7 @@ def list_intact_copies(data_directory):
 def make_files_unreadable(data_directory):
     """Replaces each large blob and sealed segment by a symbolic link to itself, which not even root can open."""
     sealed_paths = [path.with_suffix(".segment") for path in data_directory.glob("store/*.summary")]
-    paths = [*data_directory.glob("store/*.blob"), *sealed_paths]
+    paths = [*data_directory.glob("store/**/*.blob"), *sealed_paths]
     with tempfile.TemporaryDirectory(dir=data_directory.parent) as backup_directory:
         for path in paths:
             with contextlib.suppress(FileNotFoundError):

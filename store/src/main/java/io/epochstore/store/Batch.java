@@ -2,7 +2,6 @@ package io.epochstore.store;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.Disk;
-import io.epochstore.core.disk.DiskFullException;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import java.io.IOException;
@@ -76,25 +75,7 @@ final class Batch {
             target.writeRecords(startOffset, parts);
         }
         if (parts.size() < 2 * items.size()) {
-            renameStagedFiles(disk);
-        }
-    }
-
-    private void renameStagedFiles(Disk disk) throws IOException {
-        for (Item item : items) {
-            if (item.write.source instanceof Write.StagedFile(String name)) {
-                try {
-                    disk.renameFile(name, item.copy.getFileName());
-                } catch (DiskFullException e) {
-                    item.failure = e;
-                }
-            }
-        }
-        try {
-            disk.syncDirectory();
-        } catch (DiskFullException e) {
-            // The renames cannot be undone, so this must fail the store.
-            throw new IOException("cannot sync the directory", e);
+            BlobFiles.commitStagedFiles(disk, items);
         }
     }
 }

@@ -15,9 +15,9 @@ import io.epochstore.store.format.SegmentSummary;
 import io.epochstore.store.index.BlobIndex;
 import io.epochstore.store.index.IndexBuilder;
 import io.epochstore.store.index.IndexBuilder.Condition;
+import io.epochstore.store.index.PartitionLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,7 @@ final class Recovery {
      *
      * @param unindexedFiles the large blobs that were released or replaced, and are still to be deleted
      */
-    record Result(BlobIndex index, SegmentTable segments, SpaceAccount space, List<Copy> unindexedFiles) {}
+    record Result(BlobIndex index, SegmentTable segments, SpaceAccount space, List<PartitionLog> unindexedFiles) {}
 
     private final Disk disk;
     private final RecordFormat format;
@@ -78,19 +79,19 @@ final class Recovery {
 
     Result recoverFiles(List<String> fileNames) throws IOException {
         NavigableSet<Integer> segmentIds = new TreeSet<>();
-        List<String> blobFileNames = new ArrayList<>();
         for (String name : fileNames) {
             FileNames.parseSegmentId(name).ifPresent(segmentIds::add);
-            FileNames.parseBlob(name).ifPresent(copy -> {
-                blobFileNames.add(name);
-                builder.addCopy(copy);
-                space.recordAllocation(copy.getDiskBytes());
-            });
             if (FileNames.isStaged(name)) {
                 disk.deleteFile(name);
             }
         }
-        boolean hasStoredBlobs = !segmentIds.isEmpty() || !blobFileNames.isEmpty() || commitRange.countSequences() > 0;
+        LongAdder fileBytes = new LongAdder();
+        BlobFiles.recoverCopies(disk, fileNames, copy -> {
+            builder.addCopy(copy);
+            fileBytes.add(copy.getDiskBytes());
+        });
+        space.recordAllocation(fileBytes.sum());
+        boolean hasStoredBlobs = !segmentIds.isEmpty() || fileBytes.sum() > 0 || commitRange.countSequences() > 0;
         if (hasStoredBlobs && !hasCheckpoint) {
             builder.reportUnattributedLoss("data directory %s has no intact checkpoint".formatted(disk));
         }
@@ -103,7 +104,7 @@ final class Recovery {
         }
         disk.syncDirectory();
 
-        BlobIndex index = builder.build(copy -> {
+        IndexBuilder.Result built = builder.build(copy -> {
             if (!copy.hasOwnFile()) {
                 getSegment(copy).liveBytes += copy.getDiskBytes();
             }
@@ -114,11 +115,7 @@ final class Recovery {
             }
         }
         space.setFileSystemFreeBytes(disk.getFreeBytes());
-        List<Copy> unindexedFiles = blobFileNames.stream()
-                .flatMap(name -> FileNames.parseBlob(name).stream())
-                .filter(copy -> !index.isIndexed(copy))
-                .toList();
-        return new Result(index, segments, space, unindexedFiles);
+        return new Result(built.index(), segments, space, built.unindexedFiles());
     }
 
     private void recoverSegment(Segment segment) throws IOException {

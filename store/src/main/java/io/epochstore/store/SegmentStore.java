@@ -62,7 +62,7 @@ public final class SegmentStore implements BlobStore {
     private SegmentStore(
             Disk disk, EventLoop loop, StoreExecutors executors, StoreOptions options, RandomGenerator random)
             throws IOException {
-        List<String> fileNames = disk.listFiles();
+        List<String> fileNames = disk.listDirectory(Disk.ROOT);
         disk.syncDirectory();
         UUID newStoreId = new UUID(random.nextLong(), random.nextLong());
         Identity.Stored storedIdentity = new Identity(
@@ -100,7 +100,7 @@ public final class SegmentStore implements BlobStore {
         duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
-        reclaimer.addRemovedCopies(recovered.unindexedFiles());
+        recovered.unindexedFiles().forEach(reclaimer::addReleasedLog);
     }
 
     /**

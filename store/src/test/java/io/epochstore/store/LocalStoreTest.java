@@ -10,9 +10,9 @@ import io.epochstore.store.index.CopyState;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,8 +160,13 @@ final class LocalStoreTest {
         return new ReadResult.Found(found.size(), found.storedChecksum(), copy);
     }
 
-    private File findLargestFile() {
-        return Collections.max(List.of(directory.toFile().listFiles()), Comparator.comparingLong(File::length));
+    private File findLargestFile() throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(Path::toFile)
+                    .max(Comparator.comparingLong(File::length))
+                    .orElseThrow();
+        }
     }
 
     private static ReadResult readChunk(RealStoreFixture fixture, TestBlob blob, int offset) {

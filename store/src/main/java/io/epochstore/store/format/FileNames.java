@@ -1,6 +1,7 @@
 package io.epochstore.store.format;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.disk.Disk;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,6 +19,11 @@ public final class FileNames {
     private static final String STAGED_SUFFIX = ".staged";
     private static final Pattern SEGMENT_OR_SUMMARY = Pattern.compile("([0-9a-f]{7})\\.(?:segment|summary)");
     private static final Pattern BLOB = Pattern.compile("([0-9a-f]{64})-([0-9]{1,11})-([0-9a-f]{1,12})\\.blob");
+    private static final Pattern BLOB_DIRECTORY = Pattern.compile("[0-9a-f]{9}\\.blobs");
+    private static final int DIRECTORY_DIGIT_COUNT = 9;
+
+    /** Sequences that differ only in this many low bits share a subdirectory. */
+    private static final int DIRECTORY_SEQUENCE_BITS = 14;
 
     private FileNames() {}
 
@@ -35,7 +41,17 @@ public final class FileNames {
 
     /** The name holds the whole index entry, so that recovery opens none of these files. */
     static String formatBlob(Copy copy) {
-        return copy.digest() + "-" + copy.size() + "-" + Long.toHexString(copy.sequence()) + ".blob";
+        String name = copy.digest() + "-" + copy.size() + "-" + Long.toHexString(copy.sequence()) + ".blob";
+        return copy.isVersion1File() ? name : formatBlobDirectory(copy.sequence()) + "/" + name;
+    }
+
+    /** Returns the subdirectory for the large blob with {@code sequence}. These names sort as their sequences do. */
+    public static String formatBlobDirectory(long sequence) {
+        return HexFormat.of().toHexDigits(sequence >>> DIRECTORY_SEQUENCE_BITS, DIRECTORY_DIGIT_COUNT) + ".blobs";
+    }
+
+    public static boolean isBlobDirectory(String name) {
+        return BLOB_DIRECTORY.matcher(name).matches();
     }
 
     public static boolean isStaged(String name) {
@@ -53,14 +69,21 @@ public final class FileNames {
         return matcher.matches() ? OptionalInt.of(Integer.parseInt(matcher.group(1), 16)) : OptionalInt.empty();
     }
 
-    public static Optional<Copy> parseBlob(String name) {
+    /** Returns the copy in a file, unless {@code name} is not that of a blob which belongs in {@code directoryName}. */
+    public static Optional<Copy> parseBlob(String directoryName, String name) {
         Matcher matcher = BLOB.matcher(name);
         if (!matcher.matches()) {
             return Optional.empty();
         }
         long size = Long.parseLong(matcher.group(2));
         long sequence = Long.parseLong(matcher.group(3), 16);
-        return Optional.of(new Copy(Digest.parse(matcher.group(1)), sequence, size, Copy.NO_SEGMENT, 0));
+        boolean isInRoot = directoryName.equals(Disk.ROOT);
+        if (!isInRoot
+                && HexFormat.fromHexDigitsToLong(directoryName, 0, DIRECTORY_DIGIT_COUNT)
+                        != sequence >>> DIRECTORY_SEQUENCE_BITS) {
+            return Optional.empty();
+        }
+        return Optional.of(new Copy(Digest.parse(matcher.group(1)), sequence, size, Copy.NO_SEGMENT, 0, isInRoot));
     }
 
     private static String formatSegmentId(int segmentId) {

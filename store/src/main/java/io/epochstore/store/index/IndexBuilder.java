@@ -3,19 +3,18 @@ package io.epochstore.store.index;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.Copy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +30,15 @@ public final class IndexBuilder {
         TORN
     }
 
-    private record BuiltPartition(Partition partition, boolean matchesCheckpoint) {}
+    /**
+     * The rebuilt index.
+     *
+     * @param unindexedFiles the large blobs that were released or replaced. The caller must free these logs
+     */
+    public record Result(BlobIndex index, List<PartitionLog> unindexedFiles) {}
+
+    private record BuiltPartition(
+            Partition partition, boolean matchesCheckpoint, long sequenceLimit, PartitionLog unindexedFiles) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
 
@@ -45,7 +52,7 @@ public final class IndexBuilder {
     private final Checkpoint checkpoint;
     private final BlobIndex index;
     private final Function<Copy, Condition> conditions;
-    private final @Nullable EntryArray[] foundByPartition;
+    private final EntryArray[] foundByPartition;
 
     /** The copies that became durable after the checkpoint. */
     private final CommitRange recentRange;
@@ -53,7 +60,6 @@ public final class IndexBuilder {
     /** The found sequences of {@link #recentRange}, relative to its start. */
     private final BitSet foundRecentSequences = new BitSet();
 
-    private long copyCount;
     private long reservedSequenceCount;
 
     public IndexBuilder(
@@ -63,6 +69,7 @@ public final class IndexBuilder {
         index = new BlobIndex(pool, hashKey, checkpoint);
         index.raiseSequenceLimit(commitRange.endSequence());
         foundByPartition = new EntryArray[1 << checkpoint.partitionBits()];
+        Arrays.setAll(foundByPartition, _ -> new EntryArray(pool));
         recentRange = new CommitRange(
                 Math.max(commitRange.startSequence(), checkpoint.sequenceLimit()), commitRange.endSequence());
     }
@@ -79,29 +86,32 @@ public final class IndexBuilder {
         reservedSequenceCount += count;
     }
 
-    /** Of two intact copies with one sequence, which compaction leaves behind, the one that is added later wins. */
+    /**
+     * Of two intact copies with one sequence, which compaction leaves behind, the one that is added later wins. Several
+     * threads may call this at once.
+     */
     public void addCopy(Copy copy) {
-        index.raiseSequenceLimit(copy.sequence() + 1);
-        int partitionId = index.getPartitionId(copy.digest());
-        EntryArray found = foundByPartition[partitionId];
-        if (found == null) {
-            found = new EntryArray(pool);
-            foundByPartition[partitionId] = found;
+        EntryArray found = foundByPartition[index.getPartitionId(copy.digest())];
+        synchronized (found) {
+            found.add(copy);
         }
-        found.add(copy);
-        copyCount++;
         long recentIndex = copy.sequence() - recentRange.startSequence();
         if (recentIndex >= 0 && recentIndex < Math.min(recentRange.countSequences(), Integer.MAX_VALUE)) {
-            foundRecentSequences.set((int) recentIndex);
+            synchronized (foundRecentSequences) {
+                foundRecentSequences.set((int) recentIndex);
+            }
         }
     }
 
     /** Passes each indexed copy to {@code indexedCopyConsumer}. */
-    public BlobIndex build(Consumer<Copy> indexedCopyConsumer) {
+    public Result build(Consumer<Copy> indexedCopyConsumer) {
+        long copyCount =
+                Arrays.stream(foundByPartition).mapToLong(EntryArray::getLength).sum();
+        List<PartitionLog> unindexedFiles = new ArrayList<>();
         Map<Integer, Checkpoint.Partition> states = new TreeMap<>();
         checkpoint.partitions().forEach(state -> states.put(state.partition(), state));
         for (int partitionId = 0; partitionId < foundByPartition.length; partitionId++) {
-            if (foundByPartition[partitionId] != null) {
+            if (foundByPartition[partitionId].getLength() > 0) {
                 states.putIfAbsent(
                         partitionId,
                         new Checkpoint.Partition(partitionId, 0, 0, 0, new TreeMap<>(), List.of(), List.of()));
@@ -113,6 +123,10 @@ public final class IndexBuilder {
         for (BuiltPartition built : stream.map(this::buildPartition).toList()) {
             Partition partition = built.partition();
             index.putPartition(partition);
+            index.raiseSequenceLimit(built.sequenceLimit());
+            if (built.unindexedFiles().getLength() > 0) {
+                unindexedFiles.add(built.unindexedFiles());
+            }
             if (!built.matchesCheckpoint()) {
                 LOG.warn("partition={} lacks blobs that its checkpoint lists; its sync starts again", partition.id);
                 index.markPartitionsLost(partition.id, partition.id + 1);
@@ -132,11 +146,11 @@ public final class IndexBuilder {
         if (reservedSequenceCount > 0) {
             index.raiseSequenceLimit(index.findUnusedSequence() + reservedSequenceCount);
         }
-        return index;
+        return new Result(index, unindexedFiles);
     }
 
     private BuiltPartition buildPartition(Checkpoint.Partition state) {
-        EntryArray found = Objects.requireNonNullElse(foundByPartition[state.partition()], new EntryArray(pool));
+        EntryArray found = foundByPartition[state.partition()];
         int[] order = orderBySequence(found, state);
         PartitionLog log = index.createLog(order.length);
         Partition partition = new Partition(state.partition(), log, state.releasedBelow(), 0);
@@ -163,13 +177,37 @@ public final class IndexBuilder {
                 checkpointedHash = log.getSequenceHash();
             }
         }
+        long sequenceLimit = 1
+                + IntStream.range(0, found.getLength())
+                        .mapToLong(found::getSequence)
+                        .max()
+                        .orElse(0);
+        PartitionLog unindexedFiles = collectUnindexedFiles(found, log);
         found.free();
         boolean matchesCheckpoint = checkpointedHash == state.sequenceHash();
         partition.minIncarnation = matchesCheckpoint ? state.minIncarnation() : Checkpoint.NEXT_INCARNATION;
         if (matchesCheckpoint && !hasFoundDamage) {
             partition.cursors.putAll(state.cursors());
         }
-        return new BuiltPartition(partition, matchesCheckpoint);
+        return new BuiltPartition(partition, matchesCheckpoint, sequenceLimit, unindexedFiles);
+    }
+
+    /** Returns a log rather than a list, since a drained node may have millions of such files, and a log is off-heap. */
+    private PartitionLog collectUnindexedFiles(EntryArray found, PartitionLog log) {
+        PartitionLog unindexedFiles = index.createLog(0);
+        if (found.getLength() == log.getBlobCount()) {
+            return unindexedFiles;
+        }
+        for (int foundIndex = 0; foundIndex < found.getLength(); foundIndex++) {
+            Copy copy = found.get(foundIndex);
+            if (copy.hasOwnFile()) {
+                int entryIndex = log.findIndex(copy.digest());
+                if (entryIndex < 0 || log.getSequence(entryIndex) != copy.sequence()) {
+                    unindexedFiles.append(copy);
+                }
+            }
+        }
+        return unindexedFiles;
     }
 
     /** Returns an index into {@code found} for each distinct sequence that is not released or removed, ascending. */

@@ -21,7 +21,8 @@ final class BlobIndexTest {
     private final RandomGenerator random = new SplittableRandom(1);
     private final BlobIndex index = new IndexBuilder(
                     Checkpoint.createEmpty(), CommitRange.EMPTY, 7, _ -> IndexBuilder.Condition.PRESENT)
-            .build(_ -> {});
+            .build(_ -> {})
+            .index();
 
     @Test
     void findsEveryCopyThroughGrowthInAtMost64BytesEach() {
@@ -57,7 +58,7 @@ final class BlobIndexTest {
         Collections.shuffle(copies, random);
 
         copies.forEach(builder::addCopy);
-        BlobIndex rebuilt = builder.build(_ -> {});
+        BlobIndex rebuilt = builder.build(_ -> {}).index();
 
         assertThat(copies).allMatch(rebuilt::isIndexed);
         assertThat(rebuilt.readLog(5, LogPosition.START, 10_000))

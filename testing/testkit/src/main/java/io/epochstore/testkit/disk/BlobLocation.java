@@ -20,7 +20,7 @@ record BlobLocation(String fileName, int digestPosition, int endPosition) {
         List<BlobLocation> locations = new ArrayList<>();
         byte[] digestBytes = digest.toBytes();
         files.forEach((name, inode) -> {
-            if (!name.endsWith(".segment") && !(name.endsWith(".blob") && name.startsWith(digest.toString()))) {
+            if (!name.endsWith(".segment") && !(name.endsWith(".blob") && name.contains(digest.toString()))) {
                 return;
             }
             FileContent file = inode.getContent();
