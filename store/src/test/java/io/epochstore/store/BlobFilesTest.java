@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BlobFilesTest {
     private static final int SIZE = Limits.CHUNK_BYTES + 1;
@@ -82,6 +84,22 @@ final class BlobFilesTest {
         fixture.reopen();
 
         assertThat(fixture.store.listLostPartitions()).containsExactly(blob.getPartition());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ".blob",
+                "-5.blob",
+                "-5-.blob",
+                "--1.blob",
+                "-5--1.blob",
+                "-5-x.blob",
+                "-5-1.blob.bak",
+                "-5-1000000000000.blob"
+            })
+    void ignoresMalformedName(String suffix) {
+        assertThat(FileNames.parseBlob(Disk.ROOT, "0".repeat(64) + suffix)).isEmpty();
     }
 
     @Test

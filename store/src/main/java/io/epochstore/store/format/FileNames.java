@@ -17,8 +17,11 @@ public final class FileNames {
     public static final String COMMIT_RANGE = "commit-range";
 
     private static final String STAGED_SUFFIX = ".staged";
+    private static final String BLOB_SUFFIX = ".blob";
+    private static final int DIGEST_DIGIT_COUNT = 2 * Digest.BYTE_COUNT;
+    private static final int MAX_SIZE_DIGIT_COUNT = 11;
+    private static final int MAX_SEQUENCE_DIGIT_COUNT = 12;
     private static final Pattern SEGMENT_OR_SUMMARY = Pattern.compile("([0-9a-f]{7})\\.(?:segment|summary)");
-    private static final Pattern BLOB = Pattern.compile("([0-9a-f]{64})-([0-9]{1,11})-([0-9a-f]{1,12})\\.blob");
     private static final Pattern BLOB_DIRECTORY = Pattern.compile("[0-9a-f]{9}\\.blobs");
     private static final int DIRECTORY_DIGIT_COUNT = 9;
 
@@ -41,7 +44,7 @@ public final class FileNames {
 
     /** The name holds the whole index entry, so that recovery opens none of these files. */
     static String formatBlob(Copy copy) {
-        String name = copy.digest() + "-" + copy.size() + "-" + Long.toHexString(copy.sequence()) + ".blob";
+        String name = copy.digest() + "-" + copy.size() + "-" + Long.toHexString(copy.sequence()) + BLOB_SUFFIX;
         return copy.isVersion1File() ? name : formatBlobDirectory(copy.sequence()) + "/" + name;
     }
 
@@ -71,19 +74,30 @@ public final class FileNames {
 
     /** Returns the copy in a file, unless {@code name} is not that of a blob which belongs in {@code directoryName}. */
     public static Optional<Copy> parseBlob(String directoryName, String name) {
-        Matcher matcher = BLOB.matcher(name);
-        if (!matcher.matches()) {
+        // A regular expression took a quarter of the CPU time of a start with millions of files.
+        int sizeEnd = name.indexOf('-', DIGEST_DIGIT_COUNT + 1);
+        int sequenceEnd = name.length() - BLOB_SUFFIX.length();
+        if (sizeEnd < 0
+                || !name.endsWith(BLOB_SUFFIX)
+                || name.charAt(DIGEST_DIGIT_COUNT) != '-'
+                || sizeEnd - DIGEST_DIGIT_COUNT - 1 > MAX_SIZE_DIGIT_COUNT
+                || sequenceEnd - sizeEnd - 1 > MAX_SEQUENCE_DIGIT_COUNT) {
             return Optional.empty();
         }
-        long size = Long.parseLong(matcher.group(2));
-        long sequence = Long.parseLong(matcher.group(3), 16);
-        boolean isInRoot = directoryName.equals(Disk.ROOT);
-        if (!isInRoot
-                && HexFormat.fromHexDigitsToLong(directoryName, 0, DIRECTORY_DIGIT_COUNT)
-                        != sequence >>> DIRECTORY_SEQUENCE_BITS) {
+        try {
+            Digest digest = Digest.parse(name.substring(0, DIGEST_DIGIT_COUNT));
+            long size = Long.parseUnsignedLong(name, DIGEST_DIGIT_COUNT + 1, sizeEnd, 10);
+            long sequence = Long.parseUnsignedLong(name, sizeEnd + 1, sequenceEnd, 16);
+            boolean isInRoot = directoryName.equals(Disk.ROOT);
+            boolean isInExpectedDirectory = isInRoot
+                    || HexFormat.fromHexDigitsToLong(directoryName, 0, DIRECTORY_DIGIT_COUNT)
+                            == sequence >>> DIRECTORY_SEQUENCE_BITS;
+            return isInExpectedDirectory
+                    ? Optional.of(new Copy(digest, sequence, size, Copy.NO_SEGMENT, 0, isInRoot))
+                    : Optional.empty();
+        } catch (IllegalArgumentException e) {
             return Optional.empty();
         }
-        return Optional.of(new Copy(Digest.parse(matcher.group(1)), sequence, size, Copy.NO_SEGMENT, 0, isInRoot));
     }
 
     private static String formatSegmentId(int segmentId) {

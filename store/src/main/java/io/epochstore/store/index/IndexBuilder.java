@@ -151,7 +151,9 @@ public final class IndexBuilder {
 
     private BuiltPartition buildPartition(Checkpoint.Partition state) {
         EntryArray found = foundByPartition[state.partition()];
-        int[] order = orderBySequence(found, state);
+        long[] foundSequences = new long[found.getLength()];
+        Arrays.setAll(foundSequences, found::getSequence);
+        int[] order = orderBySequence(found, foundSequences, state);
         PartitionLog log = index.createLog(order.length);
         Partition partition = new Partition(state.partition(), log, state.releasedBelow(), 0);
         partition.removedSequences.addAll(state.removedSequences());
@@ -177,11 +179,7 @@ public final class IndexBuilder {
                 checkpointedHash = log.getSequenceHash();
             }
         }
-        long sequenceLimit = 1
-                + IntStream.range(0, found.getLength())
-                        .mapToLong(found::getSequence)
-                        .max()
-                        .orElse(0);
+        long sequenceLimit = 1 + Arrays.stream(foundSequences).max().orElse(0);
         PartitionLog unindexedFiles = collectUnindexedFiles(found, log);
         found.free();
         boolean matchesCheckpoint = checkpointedHash == state.sequenceHash();
@@ -211,13 +209,15 @@ public final class IndexBuilder {
     }
 
     /** Returns an index into {@code found} for each distinct sequence that is not released or removed, ascending. */
-    private int[] orderBySequence(EntryArray found, Checkpoint.Partition state) {
+    private int[] orderBySequence(EntryArray found, long[] foundSequences, Checkpoint.Partition state) {
         Set<Long> removedSequences = new HashSet<>(state.removedSequences());
         int[] kept = IntStream.range(0, found.getLength())
-                .filter(foundIndex -> found.getSequence(foundIndex) >= state.releasedBelow()
-                        && (removedSequences.isEmpty() || !removedSequences.contains(found.getSequence(foundIndex))))
+                .filter(foundIndex -> foundSequences[foundIndex] >= state.releasedBelow()
+                        && (removedSequences.isEmpty() || !removedSequences.contains(foundSequences[foundIndex])))
                 .toArray();
-        long[] sequences = Arrays.stream(kept).mapToLong(found::getSequence).toArray();
+        long[] sequences = Arrays.stream(kept)
+                .mapToLong(foundIndex -> foundSequences[foundIndex])
+                .toArray();
         if (IntStream.range(1, kept.length).allMatch(rank -> sequences[rank - 1] < sequences[rank])) {
             return kept;
         }
