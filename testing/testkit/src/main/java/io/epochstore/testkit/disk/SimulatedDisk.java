@@ -292,13 +292,14 @@ public final class SimulatedDisk implements Disk {
     @Override
     public synchronized void syncDirectory(String name) throws IOException {
         countOperation();
-        // A rename from another directory cannot be durable without the file's creation there.
-        List<Inode> inodes = unsyncedChanges.stream()
-                .filter(change -> change.getDirectoryName().equals(name))
-                .map(DirectoryChange::inode)
-                .toList();
-        commitChanges(change -> change.getDirectoryName().equals(name)
-                || (change.removedName() == null && inodes.contains(change.inode())));
+        // A rename is atomic, so it becomes durable together with its source directory.
+        Set<String> syncedNames = new TreeSet<>(Set.of(name));
+        for (DirectoryChange change : unsyncedChanges) {
+            if (change.removedName() != null && change.getDirectoryName().equals(name)) {
+                syncedNames.add(getParentName(change.removedName()));
+            }
+        }
+        commitChanges(change -> syncedNames.contains(change.getDirectoryName()));
     }
 
     @Override
