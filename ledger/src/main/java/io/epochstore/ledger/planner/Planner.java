@@ -52,6 +52,7 @@ public final class Planner {
         }
         boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();
         new FullNodeRelief(layout, selector, plan).planMoves();
+        new DrainRedirection(layout, plan).planMoves(random);
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.
         if (!hasRelocations && !MassFailure.isPresent(state.map())) {
             new Balancer(layout, selector, plan, random).planMoves();
