@@ -56,6 +56,7 @@ public final class SegmentStore implements BlobStore {
     private byte[] metadata;
     private long metadataVersion;
     private long uploadCount;
+    private volatile long indexLimitBytes = Long.MAX_VALUE;
     private boolean isActive;
     private boolean isMeasuringSpace;
 
@@ -147,6 +148,11 @@ public final class SegmentStore implements BlobStore {
      */
     public void enableFileRanges() {
         reader.enableFileRanges();
+    }
+
+    /** Sets the index memory at which the store is full. It is checked once a second. May be called on any thread. */
+    public void setIndexLimit(long limitBytes) {
+        indexLimitBytes = limitBytes;
     }
 
     @Override
@@ -363,6 +369,8 @@ public final class SegmentStore implements BlobStore {
                 context.space().getAllocatedAndReservedBytes(),
                 reclaimer.computeReclaimableBytes(),
                 totals.damagedCount(),
+                index.getMemoryBytes(),
+                indexLimitBytes,
                 context.tasks().hasFailed(),
                 context.tasks().getStallNanos());
     }
@@ -403,6 +411,7 @@ public final class SegmentStore implements BlobStore {
             if (!context.tasks().isClosing()) {
                 checkpointSaver.requestSave();
                 metadataSaver.requestSave();
+                context.space().setIndexUsage((double) index.getMemoryBytes() / (double) indexLimitBytes);
                 measureFreeSpace();
                 reclaimer.poll();
                 scheduleMaintenance();

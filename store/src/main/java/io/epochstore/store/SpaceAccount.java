@@ -5,11 +5,17 @@ import io.epochstore.store.format.RecordFormat;
 
 /** How much disk space the blobs take, and how much more they may. */
 final class SpaceAccount {
+    /** From this fraction of its limit on, the index bounds the free space, so that the ledger sees the node fill up. */
+    private static final double INDEX_THRESHOLD_FRACTION = 0.85;
+
     private final StoreOptions options;
     private long allocatedBytes;
     private long reservedBytes;
     /** What {@link #allocatedBytes} would be with the file system full, by the last measurement. */
     private long fileSystemLimitBytes;
+
+    /** What {@link #allocatedBytes} would be with the index at its limit, if the blobs keep their mean size. */
+    private long indexCapacityBytes = Long.MAX_VALUE;
 
     private long availableBytesAtRefusal;
 
@@ -56,6 +62,13 @@ final class SpaceAccount {
         fileSystemLimitBytes = allocatedBytes + freeBytes;
     }
 
+    /** Takes the index's memory as a fraction of its limit. */
+    void setIndexUsage(double usedFraction) {
+        indexCapacityBytes = usedFraction < INDEX_THRESHOLD_FRACTION
+                ? Long.MAX_VALUE
+                : (long) ((double) allocatedBytes / usedFraction);
+    }
+
     /** Returns whether so little is free that even a costly compaction is worthwhile. */
     boolean isLow() {
         return getFreeBytes() < allocatedBytes / 20;
@@ -63,6 +76,6 @@ final class SpaceAccount {
 
     private long getAvailableBytes() {
         long limitBytes = Math.min(options.capacityBytes(), fileSystemLimitBytes - options.getReserveBytes());
-        return Math.max(0, limitBytes - getAllocatedAndReservedBytes());
+        return Math.max(0, Math.min(limitBytes, indexCapacityBytes) - getAllocatedAndReservedBytes());
     }
 }

@@ -269,7 +269,7 @@ public final class BlobIndex {
     }
 
     public long getMemoryBytes() {
-        return pool.getAllocatedBytes();
+        return pool.getUsedBytes();
     }
 
     public long getVersion() {

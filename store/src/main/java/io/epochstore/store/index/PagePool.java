@@ -26,11 +26,13 @@ final class PagePool {
     private volatile MemorySegment[] slabs = new MemorySegment[HEAP_SLAB_COUNT];
     private @Nullable Arena arena;
     private int pageCount;
+    private int usedPageCount;
     /** The head of a list that is linked through the first word of each free page. */
     private int firstFreePage = NO_PAGE;
 
     /** Returns a page of zeros. */
     synchronized int allocatePage() {
+        usedPageCount++;
         int page = firstFreePage;
         if (page != NO_PAGE) {
             firstFreePage = (int) getWord(page, 0);
@@ -44,6 +46,7 @@ final class PagePool {
     }
 
     synchronized void freePage(int page) {
+        usedPageCount--;
         setWord(page, 0, firstFreePage);
         firstFreePage = page;
     }
@@ -56,9 +59,9 @@ final class PagePool {
         getSlab(page).set(ValueLayout.JAVA_LONG_UNALIGNED, getOffset(page, wordIndex), word);
     }
 
-    /** Returns the bytes of all pages, used or free. */
-    synchronized long getAllocatedBytes() {
-        return (long) pageCount * PAGE_BYTES;
+    /** Returns the bytes of the pages in use. Free pages stay allocated, and are used first. */
+    synchronized long getUsedBytes() {
+        return (long) usedPageCount * PAGE_BYTES;
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The cleaner closes the arena.
