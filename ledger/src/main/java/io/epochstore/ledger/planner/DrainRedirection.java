@@ -6,6 +6,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import java.util.Arrays;
@@ -36,6 +37,10 @@ final class DrainRedirection {
         }
         NodeSelector selector = new NodeSelector(layout, addedIds, random);
         for (int partition : layout.listCandidates(_ -> false)) {
+            if (layout.getPartitionBytes(partition) <= state.map().settings().getValue(Setting.WAVE_SIZE)) {
+                // Its copy ends within seconds, so a redirection would discard about as much as it saves.
+                continue;
+            }
             for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
                 if (!plan.isDecided(partition) && isCopyingForDrain(partition, slot)) {
                     redirectSlot(partition, slot, selector);

@@ -13,12 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainRedirectionTest {
     private static final int RACK_COUNT = 4;
+    private static final long PARTITION_BYTES = 64 << 20;
 
     /** The added node is in the rack of node-1, and so can take all of its slots. */
     @ParameterizedTest
     @ValueSource(ints = {12, 60})
     void copiesEachPartitionOnceIfAnAddFollowsTheFirstWave(int nodeCount) {
         LedgerFixture fixture = new LedgerFixture(12, 1);
+        fixture.partitionBytes = PARTITION_BYTES;
         fixture.addNodes(fixture.registerNodes(nodeCount, RACK_COUNT));
         int drainedCount = fixture.getLoad("node-1");
         fixture.submitOperation(OperationType.DRAIN, "node-1");
@@ -33,6 +35,7 @@ class DrainRedirectionTest {
     @Test
     void leavesRepairWithItsReceivers() {
         LedgerFixture fixture = LedgerFixture.createCluster(12, RACK_COUNT);
+        fixture.partitionBytes = PARTITION_BYTES;
         fixture.submitOperation(OperationType.DRAIN, "node-1");
         List<Integer> partitions =
                 fixture.applyPlan().stream().map(Move::partition).toList();
