@@ -23,7 +23,7 @@ final class TlsContexts {
     /** Returns a context that verifies a client certificate if there is one. */
     static SslContext createRpcServerContext(
             PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) throws SSLException {
-        return disableCompression(SslContextBuilder.forServer(key, certificate))
+        return setCommonOptions(SslContextBuilder.forServer(key, certificate))
                 .protocols(RPC_TLS_VERSION)
                 .trustManager(authorities)
                 .clientAuth(ClientAuth.OPTIONAL)
@@ -31,7 +31,7 @@ final class TlsContexts {
     }
 
     static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate) throws SSLException {
-        return disableCompression(SslContextBuilder.forServer(key, certificate)).build();
+        return setCommonOptions(SslContextBuilder.forServer(key, certificate)).build();
     }
 
     /**
@@ -41,17 +41,21 @@ final class TlsContexts {
     static SslContext createRpcClientContext(
             @Nullable PrivateKey key, @Nullable X509Certificate certificate, List<X509Certificate> authorities)
             throws SSLException {
-        SslContextBuilder builder = disableCompression(SslContextBuilder.forClient())
+        SslContextBuilder builder = setCommonOptions(SslContextBuilder.forClient())
                 .protocols(RPC_TLS_VERSION)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null);
         return (key == null ? builder : builder.keyManager(key, certificate)).build();
     }
 
-    /** Netty would compress the certificate in every handshake, which saves no packet. */
-    private static SslContextBuilder disableCompression(SslContextBuilder builder) {
-        return builder.option(
-                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                OpenSslCertificateCompressionConfig.newBuilder().build());
+    /**
+     * By default Netty compresses the certificate in every handshake, which saves no packet. It also passes the key through a key
+     * store in memory, whose default type spends a tenth of a server's start on PBKDF2.
+     */
+    private static SslContextBuilder setCommonOptions(SslContextBuilder builder) {
+        return builder.keyStoreType("JKS")
+                .option(
+                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                        OpenSslCertificateCompressionConfig.newBuilder().build());
     }
 }
