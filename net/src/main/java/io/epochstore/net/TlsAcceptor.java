@@ -21,13 +21,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a server's TLS handshakes on one thread of their own, so that a storm of them takes one core at most and delays no
- * established connection. A connection that waits costs no cryptography, also if its client gives up. See {@code
- * journal/tls.md}.
+ * established connection. A connection that waits costs no cryptography, also if its client gives up. While too many wait, a
+ * {@link SynFilter} keeps further ones in their clients. An acceptor serves one port. See {@code journal/tls.md} and
+ * {@code journal/surge.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
 public final class TlsAcceptor implements AutoCloseable {
@@ -50,6 +52,11 @@ public final class TlsAcceptor implements AutoCloseable {
     /** Between two batches the thread reads its sockets, and so completes handshakes and notices closed connections. */
     private static final int BATCH_SIZE = 16;
 
+    /** The waiting connections from which further attempts of their address are dropped. */
+    private static final int MAX_WAITING_PER_ADDRESS = 1024;
+
+    private static final int MAX_OVERLOADED_WAITING_PER_ADDRESS = 4;
+
     private static final long FULL_RETRY_MILLIS = 5;
     private static final long OVERLOADED_INTERVAL_MILLIS = 100;
 
@@ -61,6 +68,8 @@ public final class TlsAcceptor implements AutoCloseable {
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
     private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
     private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
+    private SynFilter filter = SynFilter.NONE;
+    private @Nullable Channel listener;
     private boolean isBatchScheduled;
 
     /**
@@ -97,6 +106,7 @@ public final class TlsAcceptor implements AutoCloseable {
                 if (registration.isSuccess()
                         && !thread.isShuttingDown()
                         && channel.remoteAddress() instanceof InetSocketAddress client) {
+                    listener = channel.parent();
                     new PendingConnection(channel, client.getAddress(), onEstablished).awaitClientHello();
                 } else {
                     channel.close();
@@ -122,6 +132,8 @@ public final class TlsAcceptor implements AutoCloseable {
 
     private void startBatch() {
         isBatchScheduled = false;
+        boolean isThrottled = isOverloaded.getAsBoolean();
+        updateFilter(isThrottled);
         if (queue.isEmpty()) {
             return;
         }
@@ -130,7 +142,6 @@ public final class TlsAcceptor implements AutoCloseable {
                 && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
             slotHolders.getFirst().evict();
         }
-        boolean isThrottled = isOverloaded.getAsBoolean();
         int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
         if (isThrottled) {
             scheduleBatch(OVERLOADED_INTERVAL_MILLIS);
@@ -139,6 +150,16 @@ public final class TlsAcceptor implements AutoCloseable {
         }
         for (int count = 0; count < startCount && !queue.isEmpty(); count++) {
             queue.removeNext(nowNanos).startHandshake(nowNanos);
+        }
+    }
+
+    /** Batches continue until one finds the queue empty, and that one removes the filter. */
+    private void updateFilter(boolean isThrottled) {
+        SynFilter newFilter =
+                queue.selectFilter(filter, isThrottled ? MAX_OVERLOADED_WAITING_PER_ADDRESS : MAX_WAITING_PER_ADDRESS);
+        if (listener != null && !newFilter.equals(filter)) {
+            filter = newFilter;
+            filter.applyTo(listener);
         }
     }
 
