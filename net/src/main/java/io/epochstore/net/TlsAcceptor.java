@@ -10,16 +10,13 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -60,14 +57,10 @@ public final class TlsAcceptor implements AutoCloseable {
 
     private static final int MAX_OVERLOADED_WAITING_PER_ADDRESS = 4;
 
-    /** The backlog stays in the {@link HandshakeQueue}, which a client that gives up leaves at no cost. */
-    private static final int MAX_CRYPTO_TASK_COUNT = 2 * BATCH_SIZE;
-
-    private static final long FULL_RETRY_MILLIS = 2;
+    private static final long FULL_RETRY_MILLIS = 5;
     private static final long OVERLOADED_INTERVAL_MILLIS = 100;
 
     private final EventLoop thread;
-    private final ThreadPoolExecutor cryptoThread;
     private final Supplier<SslContext> contextSupplier;
     private final BooleanSupplier isOverloaded;
     private final int maxHandshakeCount;
@@ -97,14 +90,6 @@ public final class TlsAcceptor implements AutoCloseable {
         this.maxHandshakeCount = maxHandshakeCount;
         thread = NettyEventLoop.createGroup(NettyEventLoop.createThreadFactory(threadName), 1)
                 .next();
-        cryptoThread = new ThreadPoolExecutor(
-                1,
-                1,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                NettyEventLoop.createThreadFactory("crypto-" + threadName));
-        thread.terminationFuture().addListener(_ -> cryptoThread.shutdown());
         this.contextSupplier = contextSupplier;
         this.isOverloaded = isOverloaded;
     }
@@ -157,9 +142,7 @@ public final class TlsAcceptor implements AutoCloseable {
                 && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
             slotHolders.getFirst().evict();
         }
-        int startCount = cryptoThread.getQueue().size() >= MAX_CRYPTO_TASK_COUNT
-                ? 0
-                : Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
+        int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
         if (isThrottled) {
             scheduleBatch(OVERLOADED_INTERVAL_MILLIS);
         } else {
@@ -235,11 +218,7 @@ public final class TlsAcceptor implements AutoCloseable {
         void startHandshake(long nowNanos) {
             startNanos = nowNanos;
             slotHolders.add(this);
-            SslHandler sslHandler = contextSupplier
-                    .get()
-                    .newHandler(
-                            channel.alloc(),
-                            queue.isEmpty() ? ImmediateExecutor.INSTANCE : cryptoThread);
+            SslHandler sslHandler = contextSupplier.get().newHandler(channel.alloc());
             sslHandler.setHandshakeTimeoutMillis(0);
             channel.pipeline().addBefore(channel.pipeline().context(this).name(), null, sslHandler);
             sslHandler.handshakeFuture().addListener(handshake -> {
