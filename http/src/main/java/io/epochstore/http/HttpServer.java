@@ -90,6 +90,9 @@ public final class HttpServer implements AutoCloseable {
             stopLoops();
             throw e;
         }
+        if (tlsAcceptor != null) {
+            tlsAcceptor.enableSynFilter(listener);
+        }
     }
 
     public int getPort() {

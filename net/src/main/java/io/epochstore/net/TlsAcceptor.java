@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs a server's TLS handshakes on one thread of their own, so that a storm of them takes one core at most and delays no
  * established connection. A connection that waits costs no cryptography, also if its client gives up. While too many wait, a
- * {@link SynFilter} keeps further ones in their clients. An acceptor serves one port. See {@code journal/tls.md} and
+ * {@link SynFilter} can drop further attempts. See {@code journal/tls.md} and
  * {@code journal/surge.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
@@ -69,7 +69,7 @@ public final class TlsAcceptor implements AutoCloseable {
     private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
     private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
     private SynFilter filter = SynFilter.NONE;
-    private @Nullable Channel listener;
+    private volatile @Nullable Channel listener;
     private boolean isBatchScheduled;
 
     /**
@@ -106,7 +106,6 @@ public final class TlsAcceptor implements AutoCloseable {
                 if (registration.isSuccess()
                         && !thread.isShuttingDown()
                         && channel.remoteAddress() instanceof InetSocketAddress client) {
-                    listener = channel.parent();
                     new PendingConnection(channel, client.getAddress(), onEstablished).awaitClientHello();
                 } else {
                     channel.close();
@@ -115,6 +114,11 @@ public final class TlsAcceptor implements AutoCloseable {
         } catch (RejectedExecutionException e) {
             channel.unsafe().closeForcibly();
         }
+    }
+
+    /** Has {@code portListener} drop connection attempts while too many connections wait. */
+    public void enableSynFilter(Channel portListener) {
+        listener = portListener;
     }
 
     /** Closes the connections that are not established, and ends the thread. Does not wait for either. */
@@ -155,11 +159,15 @@ public final class TlsAcceptor implements AutoCloseable {
 
     /** Batches continue until one finds the queue empty, and that one removes the filter. */
     private void updateFilter(boolean isThrottled) {
+        Channel portListener = listener;
+        if (portListener == null) {
+            return;
+        }
         SynFilter newFilter =
                 queue.selectFilter(filter, isThrottled ? MAX_OVERLOADED_WAITING_PER_ADDRESS : MAX_WAITING_PER_ADDRESS);
-        if (listener != null && !newFilter.equals(filter)) {
+        if (!newFilter.equals(filter)) {
             filter = newFilter;
-            filter.applyTo(listener);
+            filter.applyTo(portListener);
         }
     }
 

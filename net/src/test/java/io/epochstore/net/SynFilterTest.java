@@ -67,6 +67,7 @@ class SynFilterTest {
         TlsAcceptor acceptor =
                 resources.addResource(new TlsAcceptor("tls", credentials::getHttpsContext, isOverloaded::get));
         Channel listener = startListener(BUSY_ADDRESS, channel -> acceptor.acceptChannel(channel, _ -> {}));
+        acceptor.enableSynFilter(listener);
 
         waitUntil(() -> !tryConnect(BUSY_ADDRESS, listener));
 
