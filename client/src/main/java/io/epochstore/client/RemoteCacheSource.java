@@ -37,7 +37,10 @@ final class RemoteCacheSource implements BlobSource {
     /** A cached read may wait for a load from a saturated replica, to which giving up would only add. */
     private static final int TIMEOUT_FACTOR = 4;
 
-    private static final int MAX_CACHE_ATTEMPTS = 3;
+    /** Every fourth attempt to read a hot blob goes to the replicas, the last one included. */
+    private static final int ATTEMPTS_PER_ROUND = 4;
+
+    private static final int MAX_ATTEMPTS = 3 * ATTEMPTS_PER_ROUND;
 
     private final OperationContext context;
     private final Digest digest;
@@ -125,11 +128,21 @@ final class RemoteCacheSource implements BlobSource {
 
     /** A cached read is not hedged: on saturated links every read is slow, and a second copy would halve the goodput. */
     private void routeRead(long offset, int length, int attemptIndex, Consumer<ChunkResult> callback) {
-        Peer peer = attemptIndex < Math.min(cacheCount, MAX_CACHE_ATTEMPTS)
+        Peer peer = attemptIndex % ATTEMPTS_PER_ROUND < ATTEMPTS_PER_ROUND - 1
                 ? chooseCache(offset / STRIPE_BYTES, attemptIndex)
                 : null;
         if (peer == null) {
-            replicas.readChunk(offset, length, callback);
+            replicas.readChunk(offset, length, result -> {
+                int nextIndex = (attemptIndex / ATTEMPTS_PER_ROUND + 1) * ATTEMPTS_PER_ROUND;
+                if (result instanceof Failed
+                        && cacheCount > 0
+                        && nextIndex < MAX_ATTEMPTS
+                        && context.abortError == null) {
+                    routeRead(offset, length, nextIndex, callback);
+                } else {
+                    callback.accept(result);
+                }
+            });
             return;
         }
         long sendNanos = context.loop.readNanos();

@@ -114,7 +114,7 @@ public final class HotBlobBenchmark implements Callable<Integer> {
                         "hot_blob",
                         problems.size(),
                         figures,
-                        problems.stream().limit(5).toList())
+                        problems.stream().limit(clientCount).toList())
                 .formatText());
         return problems.isEmpty() ? 0 : 1;
     }
@@ -165,12 +165,18 @@ public final class HotBlobBenchmark implements Callable<Integer> {
     }
 
     private CompletableFuture<Void> readBlob(Client client, Blob blob) {
+        long startNanos = System.nanoTime();
         var verifier = new ContentVerifier(blob.content());
         var reply = new CompletableFuture<Reply>();
         client.loop().execute(() -> client.driver().getBlob(blob.digest(), verifier, reply::complete));
         return reply.thenAccept(result -> {
             if (!result.equals(Reply.DONE) || !verifier.isIntact()) {
-                problems.add("size=%d isIntact=%b: %s".formatted(blob.content().size(), verifier.isIntact(), result));
+                problems.add("size=%d receivedBytes=%d seconds=%.1f: %s"
+                        .formatted(
+                                blob.content().size(),
+                                verifier.getReceivedBytes(),
+                                (System.nanoTime() - startNanos) / 1e9,
+                                result));
             }
         });
     }

@@ -33,7 +33,7 @@ public final class FingerprintTable {
             private long byteCount;
             private long fingerprint;
 
-            /** No content spans two chunks. */
+            // No content spans two chunks.
             @Override
             public void addChunk(Payload content, Runnable callback) {
                 boolean beginsChunk = byteCount % Limits.CHUNK_BYTES == 0;
