@@ -114,7 +114,7 @@ public final class HotBlobBenchmark implements Callable<Integer> {
                         "hot_blob",
                         problems.size(),
                         figures,
-                        problems.stream().limit(clientCount).toList())
+                        problems.stream().limit(20).toList())
                 .formatText());
         return problems.isEmpty() ? 0 : 1;
     }

@@ -41,6 +41,7 @@ final class SealedChunk extends UnpooledDirectByteBuf {
     }
 
     /** Returns a chunk that the caller releases. */
+    @SuppressWarnings("MustBeClosedChecker") // The chunk closes its arena with its last reference.
     static SealedChunk copyContent(Payload content) throws IOException {
         FileChannel file = createFile();
         try {
