@@ -26,6 +26,7 @@ final class DiskTasks {
 
     private final EventLoop loop;
     private final Runnable diskFullHandler;
+    private final UploadScheduler uploadScheduler;
     /** The submission times of the timed writes in progress, oldest first. */
     private final Map<Object, Long> writeStartNanos = new LinkedHashMap<>();
 
@@ -37,6 +38,11 @@ final class DiskTasks {
     DiskTasks(EventLoop loop, Runnable diskFullHandler) {
         this.loop = loop;
         this.diskFullHandler = diskFullHandler;
+        uploadScheduler = new UploadScheduler(loop);
+    }
+
+    UploadScheduler getUploadScheduler() {
+        return uploadScheduler;
     }
 
     /** Runs a task whose failure says nothing about the disk's ability to store. */

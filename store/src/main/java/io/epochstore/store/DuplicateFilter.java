@@ -34,6 +34,7 @@ final class DuplicateFilter {
     }
 
     void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback) {
+        context.tasks().getUploadScheduler().recordAppend(content.getLength());
         Copy copy = context.index().findCopy(digest);
         if (copy == null || context.index().isDamaged(copy) || context.tasks().checkWritable() != WriteResult.OK) {
             storeCopy(digest, content, callback);

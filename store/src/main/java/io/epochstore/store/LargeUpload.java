@@ -25,6 +25,9 @@ final class LargeUpload implements BlobStore.Upload {
     /** One write runs and the next is queued, so that the writer does not wait for the loop between them. */
     private static final int MAX_PENDING_WRITES = 2;
 
+    /** Only part of the window, so that the sender refills the rest meanwhile. */
+    private static final int MAX_CHUNKS_PER_WRITE = Limits.UPLOAD_WINDOW_CHUNKS / 4;
+
     private record Chunk(int index, Payload header, Payload content, Consumer<WriteResult> callback) {}
 
     private final StoreContext context;
@@ -48,6 +51,7 @@ final class LargeUpload implements BlobStore.Upload {
     private int submittedCount;
     private int writtenCount;
     private int pendingWriteCount;
+    private boolean isWriteScheduled;
     private boolean isEnded;
     private long reservedBytes;
     private long allocatedBytes;
@@ -129,9 +133,7 @@ final class LargeUpload implements BlobStore.Upload {
     }
 
     private void advance() {
-        while (status == WriteResult.OK && pendingWriteCount < MAX_PENDING_WRITES && submittedCount < receivedCount) {
-            writeChunks(listChunksFrom(submittedCount));
-        }
+        scheduleWrite();
         while (!unansweredChunks.isEmpty()
                 && (status != WriteResult.OK
                         || unansweredChunks.getFirst().index() < Math.min(hashedCount, writtenCount))) {
@@ -139,12 +141,28 @@ final class LargeUpload implements BlobStore.Upload {
         }
     }
 
-    /** Takes only part of the window, so that the sender refills the rest meanwhile. */
-    private List<Chunk> listChunksFrom(int index) {
-        return unansweredChunks.stream()
-                .filter(chunk -> chunk.index() >= index)
-                .limit(Limits.UPLOAD_WINDOW_CHUNKS / 4)
+    private void scheduleWrite() {
+        if (!isWriteScheduled
+                && status == WriteResult.OK
+                && pendingWriteCount < MAX_PENDING_WRITES
+                && submittedCount < receivedCount) {
+            isWriteScheduled = true;
+            context.tasks().getUploadScheduler().scheduleWrite(this::startWrite);
+        }
+    }
+
+    private boolean startWrite(boolean isYielding) {
+        isWriteScheduled = false;
+        if (status != WriteResult.OK) {
+            return false;
+        }
+        List<Chunk> chunks = unansweredChunks.stream()
+                .filter(chunk -> chunk.index() >= submittedCount)
+                .limit(isYielding ? 1 : MAX_CHUNKS_PER_WRITE)
                 .toList();
+        writeChunks(chunks, isYielding || containsLastChunk(chunks));
+        scheduleWrite();
+        return true;
     }
 
     private void recordHashedChunk() {
@@ -156,12 +174,12 @@ final class LargeUpload implements BlobStore.Upload {
         }
     }
 
-    private void writeChunks(List<Chunk> chunks) {
+    private void writeChunks(List<Chunk> chunks, boolean shouldSync) {
         pendingWriteCount++;
         submittedCount += chunks.size();
         // A failure answers the chunks at once, while this task may still read them.
         chunks.forEach(chunk -> chunk.content().retain());
-        context.tasks().submitTimedWrite(writer, () -> writeToFile(chunks), result -> {
+        context.tasks().submitTimedWrite(writer, () -> writeToFile(chunks, shouldSync), result -> {
             pendingWriteCount--;
             chunks.forEach(chunk -> chunk.content().release());
             if (isEnded) {
@@ -174,10 +192,11 @@ final class LargeUpload implements BlobStore.Upload {
                 writtenCount += chunks.size();
                 advance();
             }
+            context.tasks().getUploadScheduler().completeWrite();
         });
     }
 
-    private void writeToFile(List<Chunk> chunks) throws IOException {
+    private void writeToFile(List<Chunk> chunks, boolean shouldSync) throws IOException {
         if (file == null) {
             file = context.disk().openOrCreateFile(fileName);
         }
@@ -187,8 +206,10 @@ final class LargeUpload implements BlobStore.Upload {
             parts.add(chunk.content());
         }
         file.write(RecordFormat.getChunkPosition(chunks.getFirst().index()), parts);
-        if (containsLastChunk(chunks)) {
+        if (shouldSync) {
             file.sync();
+        }
+        if (containsLastChunk(chunks)) {
             file.close();
         }
     }
