@@ -28,6 +28,7 @@ public final class ClusterOptions {
     final Map<String, String> settings = new LinkedHashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
     private @Nullable String cpuList;
+    private boolean isAttached;
     private @Nullable String heapSize;
     private @Nullable Long nodeCapacityBytes;
     private int nodesPerProcess = 1;
@@ -72,6 +73,16 @@ public final class ClusterOptions {
     /** Confines all processes to these CPUs, in the syntax of {@code taskset -c}. */
     public ClusterOptions setCpuList(@Nullable String cpus) {
         cpuList = cpus;
+        return this;
+    }
+
+    /**
+     * Keeps the processes in this one's session. That makes them one scheduling group, as the systemd slice does, in which one
+     * server's bulk threads yield to another's event loop; see {@code journal/bulk-transfers.md}. It is off by default, since
+     * the processes then end with the terminal. Turn it on for a cluster that is measured and deleted.
+     */
+    public ClusterOptions setAttached(boolean newIsAttached) {
+        isAttached = newIsAttached;
         return this;
     }
 
@@ -120,7 +131,8 @@ public final class ClusterOptions {
                 List.copyOf(jvmOptions),
                 nodeCapacityBytes,
                 nodesPerProcess,
-                isPartitionable ? FIRST_GROUP_ID : null);
+                isPartitionable ? FIRST_GROUP_ID : null,
+                isAttached);
     }
 
     private static long parseHeapBytes(String size) {

@@ -36,14 +36,14 @@ final class ProcessControl {
         return directory.resolve("logs").resolve(entry.processName() + ".log");
     }
 
-    /** Starts the process in its own session, so that it outlives this one and its terminal. */
+    /** Starts the process. Unless it is attached, it has its own session, and so outlives this one's terminal. */
     Process startProcess(ProcessEntry entry, ProcessOptions options, List<String> arguments) {
         for (int port : entry.listPorts()) {
             if (!PortAllocator.isFree(port)) {
                 throw new ToolException("cannot start %s: another process uses port %d".formatted(entry.name(), port));
             }
         }
-        List<String> command = new ArrayList<>(List.of("setsid"));
+        List<String> command = new ArrayList<>(options.isAttached() ? List.of() : List.of("setsid"));
         if (options.cpuList() != null) {
             command.addAll(List.of("taskset", "-c", options.cpuList()));
         }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCapacityBytes the capacity of each storage node, by default that of the file system
  * @param nodesPerProcess the storage nodes in one JVM, which a signal affects together
  * @param firstGroupId if set, each process runs under its own group ID, by which {@link NetworkPartition} knows it
+ * @param isAttached whether the processes stay in the session of the one that starts them
  */
 public record ProcessOptions(
         @Nullable String cpuList,
@@ -19,4 +20,5 @@ public record ProcessOptions(
         List<String> jvmOptions,
         @Nullable Long nodeCapacityBytes,
         int nodesPerProcess,
-        @Nullable Integer firstGroupId) {}
+        @Nullable Integer firstGroupId,
+        boolean isAttached) {}

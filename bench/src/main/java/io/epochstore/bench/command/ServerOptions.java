@@ -101,6 +101,7 @@ public final class ServerOptions {
                     .setPartitionCount(Objects.requireNonNullElse(partitionCount, defaultPartitionCount))
                     .setCpuList(cpuList == null ? null : CpuAffinity.formatCpuList(CpuAffinity.parseCpuList(cpuList)))
                     .setHeapSize(heapSize)
+                    .setAttached(true)
                     .setTlsEnabled(isTlsEnabled);
             shape.settings().forEach(options::putSetting);
             settings.forEach(options::putSetting);
