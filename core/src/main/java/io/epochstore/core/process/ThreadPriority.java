@@ -1,5 +1,6 @@
 package io.epochstore.core.process;
 
+import java.lang.foreign.Arena;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -8,11 +9,20 @@ import java.util.concurrent.ThreadFactory;
  */
 public final class ThreadPriority {
     private static final CFunction SET_PRIORITY = new CFunction("setpriority");
+    private static final CFunction SET_SCHEDULER = new CFunction("sched_setscheduler");
     private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_IDLE = 5;
     private static final int CALLING_THREAD = 0;
 
     /** Such a thread still gets a tenth of a CPU that it shares with a busy loop. */
     private static final int NICE_VALUE = 10;
+
+    /**
+     * Gives such a thread only the CPU time that no other needs, which about halves the p99 of small requests beside transfers that
+     * saturate the CPUs. It is off by default, since any other load that saturates them then stops the transfers. Turn it on for a
+     * dedicated machine whose small requests leave spare CPU time. See {@code journal/bulk-transfers.md}.
+     */
+    private static final boolean USES_IDLE_POLICY = Boolean.getBoolean("epochstore.bulk.idle");
 
     private ThreadPriority() {}
 
@@ -20,6 +30,17 @@ public final class ThreadPriority {
     public static void lowerCurrentThread() {
         if (SET_PRIORITY.isSupported()) {
             SET_PRIORITY.call(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE, 0, 0);
+        }
+        if (USES_IDLE_POLICY && SET_SCHEDULER.isSupported()) {
+            try (Arena arena = Arena.ofConfined()) {
+                // A struct sched_param with the priority 0, which this policy requires.
+                SET_SCHEDULER.call(
+                        CALLING_THREAD,
+                        SCHED_IDLE,
+                        arena.allocate(Integer.BYTES).address(),
+                        0,
+                        0);
+            }
         }
     }
 
