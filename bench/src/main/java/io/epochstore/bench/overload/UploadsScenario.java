@@ -1,8 +1,10 @@
 package io.epochstore.bench.overload;
 
+import io.epochstore.bench.BenchException;
 import io.epochstore.bench.blob.KnownBlob;
 import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.micro.CpuStopwatch;
+import io.epochstore.core.map.ReplicaSet;
 import java.util.List;
 
 /** Measures the best rate of large uploads at a moderate concurrency, and then starts many at the same moment. */
@@ -14,6 +16,10 @@ final class UploadsScenario {
 
     /** The burst has this many times the blobs of a reference run. Larger runs would need much more disk space. */
     private static final int BURST_TO_REFERENCE_RATIO = 16;
+
+    private static final int REFERENCE_RUN_COUNT = 4;
+    /** For the stores' reserves and the gateways' spool files. */
+    private static final long SPARE_DISK_BYTES = 2L << 30;
 
     private static final double MIN_RATE_PERCENT = 80;
 
@@ -32,6 +38,7 @@ final class UploadsScenario {
     }
 
     void runScenario() {
+        checkDiskSpace();
         List<ClientInstance> referenceClients = createClients(REFERENCE_CLIENT_COUNT);
         measureReferenceRate(referenceClients, LOW_CLIENT_CONCURRENCY); // The warm-up.
         double bestRate = measureReferenceRate(referenceClients, LOW_CLIENT_CONCURRENCY);
@@ -54,9 +61,24 @@ final class UploadsScenario {
         transfers.verifySavedBlobs();
     }
 
+    private void checkDiskSpace() {
+        long blobCount = context.options().transferCount() + (long) REFERENCE_RUN_COUNT * countReferenceBlobs();
+        long requiredBytes = blobCount * BLOB_BYTES * ReplicaSet.SIZE + SPARE_DISK_BYTES;
+        long freeBytes = context.cluster().getDirectory().toFile().getUsableSpace();
+        if (freeBytes < requiredBytes) {
+            throw new BenchException(
+                    "the uploads need %d MiB of disk space, and %d MiB are free; change --dir or --transfers",
+                    requiredBytes >> 20, freeBytes >> 20);
+        }
+    }
+
+    private int countReferenceBlobs() {
+        return REFERENCE_CLIENT_COUNT
+                * Math.ceilDiv(context.options().transferCount(), BURST_TO_REFERENCE_RATIO * REFERENCE_CLIENT_COUNT);
+    }
+
     private double measureReferenceRate(List<ClientInstance> clients, int clientConcurrency) {
-        int blobCount = clients.size()
-                * Math.ceilDiv(context.options().transferCount(), BURST_TO_REFERENCE_RATIO * clients.size());
+        int blobCount = countReferenceBlobs();
         Batch batch = uploadBatch(clients, clientConcurrency, blobCount);
         context.recorder().addReferenceErrorCount(blobCount - batch.savedCount());
         return batch.computeMegabytesPerSecond();
