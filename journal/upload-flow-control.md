@@ -59,7 +59,7 @@ happens. `bench overload bulk` on 4 server CPUs, alternating:
 | Uploads of 32 MiB in 10 s | 132; 119; 113 | 88; 90; 114 |
 
 It halves the p99 for a fifth of the upload rate, and costs nothing without slow small writes. **The target of 6 ms is far away**: the pacer
-reacts only after a write was slow. Smaller device writes were not tried.
+reacts only after a write was slow. [Smaller device writes](bulk-transfers.md#the-disk) came later.
 
 ## The client's backlog after a surge
 

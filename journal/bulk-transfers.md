@@ -1,0 +1,86 @@
+# Small requests beside bulk transfers
+
+## Problem
+
+Beside transfers at full speed, small requests missed their p99 target (twice the baseline, or 5 ms), and PUTs reached 387 ms. They wait
+for the disk and for a CPU.
+
+All figures are from KVM guests with 8 AMD EPYC vCPUs and one virtio disk. Unless stated, 3 nodes with TLS shared 2 CPUs. The hosts
+withheld CPU time, up to 55% of what the servers used. The cluster runs in the tables below lost at most 4%, unless stated.
+
+## The disk
+
+A C program ran three threads that append and sync 4 KiB every 4 ms, beside direct writers. One run of 3 s each:
+
+| Writers | Write | Sync every | MB/s | p99 of the small write (ms) |
+|---|---|---|---|---|
+| 0 | | | | 3.7 |
+| 12, as three nodes had | 2 MiB | 32 MiB | 1,520; 1,367 | 76; 84 |
+| 12 | 2 MiB | 6 MiB | 1,390 | 72 |
+| 3 | 2 MiB | 6 MiB | 2,160 | 9.7 |
+| 3 | 1 MiB | 32 MiB | 1,794 | 8.6 |
+| **3** | **1 MiB** | **1 MiB** | 1,297 | 4.9 |
+| 3 | 256 KiB | 256 KiB | 794 | 4.0 |
+| 3, idle half of the time | 1 MiB | 1 MiB | 598 | 4.6 |
+
+The queue depth matters far more than the rate. So `UploadScheduler` gives a store the row in bold while it has small writes.
+`UploadPacer` stays for a disk that is slow even then.
+
+In a cluster the gain is small and uncertain, probably because the CPUs limited the uploads first. The 387 ms did not recur in the old version either.
+This is `bench overload bulk --protocol native --server-cpus 0-3 --warmup 6 --window 3`, alternating, with 3 to 11% withheld. "Before" also lacks
+other changes of the same day, so the scheduler was not timed alone.
+
+| Beside uploads | Before | After | Before, second guest | After |
+|---|---|---|---|---|
+| Small PUT p99 (ms) | 25; 22; 28 | 22; 20; 21 | 22; 33; 24 | 31; 16; 80 |
+| Uploads completed | 55; 80; 67 | 88; 92; 84 | 40; 67; 111 | 46; 103; 105 |
+
+## The CPUs
+
+The first guess was that shorter slices or lower priorities would do. The policies were switched every 3 s within one cluster. GET/PUT p99
+in ms beside native downloads:
+
+| Policy | Each server in its own session | All in one session, on another guest |
+|---|---|---|
+| Bulk threads at nice 10 (default) | 7.0/22; 6.5/20; 6.3/15; 9.8/25 | 4.9/13; 4.9/11 |
+| And a slice of 300 µs for the other threads | 9.5/21; 7.3/16; 7.4/17; 7.3/16 | 5.3/13; 5.0/9.7 |
+| That slice, and `SCHED_BATCH` (at nice 19 on the right) | 7.6/20; 8.3/18; 10/19; 8.8/19 | 5.8/12; 5.2/9.8 |
+| That slice, and `SCHED_IDLE` | 6.1/15; 6.5/15; 8.0/19; 14/35 | 4.7/8.3; 4.7/8.0 |
+
+Linux shares the CPUs equally among sessions, and a priority counts only within one. The nodes' units now share a systemd slice, which was not
+measured, and a benchmark's servers share a session. A repetition of the right column with 6% withheld varied too much to show anything.
+
+`bench overload bulk --protocol http`, alternating. "Before" also lacks other changes of the same day:
+
+| | Before | One group, and the scheduler (default) | And `SCHED_IDLE` |
+|---|---|---|---|
+| Baseline | 1.4/3.6; 2.8/6.2; 3.2/7.2 | 2.2/5.5; 2.2/6.3; 1.3/4.2 | 3.6/7.9; 1.4/3.7; 2.4/5.8 |
+| Beside downloads | 6.7/14; 10/18; 9.3/17 | 10/17; 6.6/16; 8.9/18 | **3.6/6.8; 3.0/6.6; 3.6/8.5** |
+| Beside uploads | 13/26; 16/30; 12/23 | 9.4/21; 10/22; 15/28 | 7.2/16; 9.9/18; 6.0/15 |
+| Downloads completed | 208; 170; 178 | 190; 199; 179 | 188; 188; 172 |
+| Uploads completed | 31; 29; 33 | 33; 34; 35 | 27; 24; 29 |
+
+One group alone gains nothing measurable here. In the native series 21 to 39% was withheld: the baselines were 8/21 to 15/38, and the variants overlapped.
+
+Only `SCHED_IDLE` meets the target, and only beside downloads. **It is not the default**, but the switch `-Depochstore.bulk.idle=true`: with one busy
+loop on each CPU, 1 MiB PUTs fell from 52, 62 and 53 a second to 0.6, 2.3 and 4.0, and some timed out.
+
+Pacing the responses to large reads by the loop's delay was not built. A host that withholds CPU time would look like contention, and throttle an idle node.
+
+## What remains
+
+These are profiles of the nodes before the changes above, in % of their CPU time. No remedy was tried for them.
+
+| Load | Compilers | Hashing threads | Socket threads | Replica's loop | Disk writers | Gateway |
+|---|---|---|---|---|---|---|
+| A native burst of 500 uploads | 22 | 18 | 26 | 19 | 12 | |
+| A burst of 300 over HTTPS | 18 | 14 | 14 | 11 | 9 | 30, of which the spool is 4 |
+| 1 MiB PUTs, 6 nodes on 4 CPUs, no TLS | 30 | 25 | 12 | 16 | 13 | |
+| 1,000 slow native clients | 11 | | 13 | 55 | 12 | |
+
+- **A burst runs on cold code**, and its reference afterwards does not. One cluster saved 60 and 101 MB/s before the burst, 148 in it, and 204 after
+  it, with the CPUs saturated. So the disk's write cache, which was suspected, does not explain the difference.
+- **So do 1 MiB PUTs.** Consecutive runs, partly under the profiler, cost 14.9, 13.8, 10.3 and 9.1 ms each. The copy to an aligned buffer is 4% and the CRC32C 2%. Receiving into
+  aligned buffers would need another record format, since a direct write needs the alignment of the record's offset, which is unknown at that time.
+- **`large.json` misses its limits while data moves.** With TLS on 5 CPUs, 300 ops/s and half of the preload, the first window had 3.9/11 natively and
+  3.8/5.2 over HTTPS. The worst had 28/64 and 249/287, during the drain and the addition. One run each; no operation failed.
