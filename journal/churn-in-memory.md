@@ -1,0 +1,49 @@
+# Churn at 450,000 ops/s in memory, and a slow maintenance
+
+## Problem
+
+On a disk, `churn.json` at its full rate had a PUT p99 of about 550 ms, and `maintenance` took up to 16 s. Runs on tmpfs, which is not
+durable, separate the servers' own stalls from the disk's.
+
+## The failing seconds
+
+Two runs of `dd2cc4d`, patched to read from tmpfs on the loop, on 32 AMD EPYC vCPUs with the servers on 16. The guest's memory was touched
+beforehand. Both were correct, and both missed the limits.
+
+| Run | Worst GET; PUT p99 (ms) | Server CPU (µs/op) | Epochs | `maintenance` (s) | Settled after (s, of 15) | Stolen CPUs |
+|---|---|---|---|---|---|---|
+| Plain | 11.3; 27.6 | 31.0 | 237 | 7.2 | 9.8 | 0.85 |
+| Under async-profiler | 10.9; 30.2 | 31.3 | 209 | 2.9 | 11.0 | 0.06 |
+
+A quiet second had 4 and 8 ms. The drain's first second had 20 and 40, the addition's 9 and 18, and the kill's 10 and 24. In each of those three the
+compilers used 3 cores instead of 0.4, and the loops waited 2 to 3 s for a CPU instead of 0.2.
+
+The replica loops had 621 of the 838 CPU seconds, the compilers 79 and the commit threads 43. Within the loops:
+
+| Part | Share |
+|---|---|
+| `send`; `recv`; `epoll_pwait2` | 30%; 6%; 6% |
+| Small reads, with `preadv2` and the response's encoding | 20% |
+| Writes, up to the append | 10% |
+| Log pages, on both sides | 2% |
+| Map adoption | 0.4% |
+
+So packets cost most, which batching.md addresses. A node's young collection took 1.8 ms at the median, but up to 36 ms while data moved. On a smaller guest, pauses of
+30 ms used about 10 ms of CPU time, so the collector also waits for a CPU.
+
+## Changes
+
+| Change | Reason |
+|---|---|
+| Log pages of 256 entries and responses of 512, instead of 1,024 and 2,048 | By the profile an entry costs about 0.7 µs, so a response held the loop for 1.4 ms. Pages that wait for fetches also survive collections |
+| The ledger finds its leader without a stream | The lookup runs for each probe, and had 7% of the ledger's samples outside the compilers |
+| `MaintenanceHold` | A drain's wave replaces a peer of the node, which voids P8's evidence until the new member has the partition. The next wave does the same elsewhere |
+| `SyncRank` | The fetches for which a `maintenance` waits were queued behind all other backfill |
+
+The last two causes come from reading the code, not from a trace. The hold ends after 15 s, or a blocked `maintenance` would block a drain. Its fetches go first
+but stay throttled, since a partition can have tens of gigabytes.
+
+## Not established
+
+The changes were not timed apart, and not at 450,000 ops/s. Shenandoah on the servers had one run, which lost 2.7 of 8 CPUs to the host and so shows nothing.
+Fewer epochs were not tried again (retire-under-load.md).
