@@ -31,3 +31,6 @@ a node, which exceeds the usual 50 ms from 6,250 partitions.
 ## Limit
 
 Half of the CPU time in the first 4 s is the compilers', and an eighth is map adoption, which is still one task on the loop. That probably causes the slowest PUT.
+
+On 8 vCPUs with no other work, the same test later took 8.0 s with a profiler, and then 7.5, 7.1 and 12.7 s, with no change aimed at it. The last run was in
+the slow period of many-large-blobs.md. A third of the CPU time was the compilers', and following the map took 19% of the nodes'.

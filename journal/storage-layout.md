@@ -66,3 +66,9 @@ without.
 
 The checkpoint is two files that are overwritten in turn. A temporary file and a rename would need free space just when a
 full disk must record a release, and would leave one copy.
+
+## The index's memory limit
+
+The index is off-heap, so nothing bounded it. Refusing writes at a limit would not tell the planner in advance, and a node would
+alternate between full and empty around it. So from 85% of the limit, the store reports the free space that its index has room for at the
+present mean blob size. The ledger's reserve and its hysteresis for full nodes then apply unchanged.
