@@ -43,6 +43,21 @@ So packets cost most, which batching.md addresses. A node's young collection too
 The last two causes come from reading the code, not from a trace. The hold ends after 15 s, or a blocked `maintenance` would block a drain. Its fetches go first
 but stay throttled, since a partition can have tens of gigabytes.
 
+## Result
+
+`dd2cc4d` alternated with a build that has these changes, and also paced polling and the lower repair floor on a slow disk. Four nodes and three members shared 6 of
+8 AMD EPYC vCPUs and one disk, at 100,000 ops/s. A fifth node was added at 5 s, one drained from 7 s, and one entered maintenance at 14 s. All runs were correct.
+
+| | Before | After |
+|---|---|---|
+| `maintenance` (s) | 2.1; 21.7; 2.3 | 6.7; 1.8; 1.9 |
+| Server CPU (s) | 128; 135; 125 | 124; 127; 122 |
+| Worst GET p99 (ms) | 80; 188; 121 | 73; 151; 152 |
+| Worst PUT p99 (ms) | 129; 311; 221 | 180; 234; 268 |
+| Stolen CPUs | 0.6; 0.4; 0.2 | 0.4; 0.6; 0.6 |
+
+The long wait did not recur, but three runs do not prove that it is gone, and the 6.7 s were not traced. The other ranges overlap.
+
 ## Not established
 
 The changes were not timed apart, and not at 450,000 ops/s. Shenandoah on the servers had one run, which lost 2.7 of 8 CPUs to the host and so shows nothing.
