@@ -39,7 +39,18 @@ final class NodeMetrics {
         addGauge("epoch", "The node's epoch; 0 until it has registered", Snapshot::epoch);
         addGauge("disk.healthy", "0 while the disk is stalled or has failed", state -> state.isDiskHealthy() ? 1 : 0);
         addGauge("suspected.peers", "Peers that gossip suspects", Snapshot::suspectedPeerCount);
-        addGauge("reclaimable.bytes", "Bytes of released blobs that still take space", Snapshot::reclaimableBytes);
+        addGauge(
+                "reclaimable.bytes",
+                "Bytes of released blobs that still take space",
+                state -> state.store().reclaimableBytes());
+        addGauge(
+                "index.bytes",
+                "Memory that the index uses",
+                state -> state.store().indexBytes());
+        addGauge(
+                "index.limit.bytes",
+                "Index memory at which the node is full",
+                state -> state.store().indexLimitBytes());
         addGauge("http.connections", "Open HTTP connections", _ -> connectionCount.getAsInt());
         addGauge("blobs", "Stored blobs", state -> state.statistics().blobCount());
         addGauge(

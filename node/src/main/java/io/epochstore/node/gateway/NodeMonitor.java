@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.store.StoreStatus;
 import java.util.function.Consumer;
 
 /** What the gateway sees of the replica, which runs on another loop. Thread-safe. */
@@ -12,11 +13,7 @@ public interface NodeMonitor {
      * @param suspectedPeerCount the peers that gossip suspects
      */
     record Snapshot(
-            long epoch,
-            boolean isDiskHealthy,
-            int suspectedPeerCount,
-            long reclaimableBytes,
-            NodeStatistics statistics) {}
+            long epoch, boolean isDiskHealthy, int suspectedPeerCount, StoreStatus store, NodeStatistics statistics) {}
 
     /** Returns the node's epoch, or 0 while it is not registered (P1). */
     long getReportedEpoch();

@@ -1,5 +1,6 @@
 package io.epochstore.node.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.process.ResourceStack;
 import io.epochstore.core.runtime.Endpoint;
@@ -22,6 +23,7 @@ import io.epochstore.store.LocalStore;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -41,6 +43,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private final NodeProcessConfig config;
     private final long heapBytes;
+    private final long indexLimitBytes;
     private final long cacheBytes;
     private final NettyEventLoop loop;
 
@@ -54,6 +57,11 @@ public final class NodeProcess implements AutoCloseable {
     private NodeProcess(NodeProcessConfig config, int jvmNodeCount) {
         cacheBytes = NodeConfig.computeCacheBytes(Runtime.getRuntime().maxMemory(), jvmNodeCount);
         heapBytes = Runtime.getRuntime().maxMemory() / jvmNodeCount;
+        // The other half is for the heap, the sockets and the page cache. In a container, this is the container's
+        // memory.
+        indexLimitBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize()
+                / 2
+                / jvmNodeCount;
         this.config = config;
         resources = new ResourceStack(config.name());
         loop = resources.addResource(new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException));
@@ -112,6 +120,7 @@ public final class NodeProcess implements AutoCloseable {
         // First, because it locks the data directory.
         LocalStore store = resources.addResource(
                 LocalStore.open(config.dataDirectory().resolve(STORE_DIRECTORY), loop, createStoreOptions()));
+        store.getStore().setIndexLimit(indexLimitBytes);
         if (credentials == null) {
             store.getStore().enableFileRanges();
         }

@@ -105,7 +105,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
                 node.getReportedEpoch(),
                 node.isDiskHealthy(),
                 suspectedNodeIds.size(),
-                store.getStatus().reclaimableBytes(),
+                store.getStatus(),
                 node.getStatistics()))));
     }
 }
