@@ -40,6 +40,7 @@ final class LaneRouter {
         if (thread.inEventLoop()) {
             startConnection();
         } else {
+            TypeOfService.setBulk(channel, true);
             ChannelHandoff.moveChannel(channel, thread, this::startConnection);
         }
     }
