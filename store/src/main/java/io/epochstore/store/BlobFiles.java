@@ -5,22 +5,13 @@ import io.epochstore.core.disk.DiskFullException;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** The subdirectories that hold the files of large blobs, each for one range of sequences. Every method blocks. */
 final class BlobFiles {
-    /** ext4 reads an indexed directory one block at a time, so this is the queue depth of a cold start. */
-    private static final int LISTING_THREAD_COUNT = 64;
-
     private BlobFiles() {}
 
     /** Gives the staged files among {@code items} their final names, durably. */
@@ -58,7 +49,7 @@ final class BlobFiles {
         rootNames.forEach(name -> FileNames.parseBlob(Disk.ROOT, name).ifPresent(copyConsumer));
         List<String> directoryNames =
                 rootNames.stream().filter(FileNames::isBlobDirectory).sorted().toList();
-        List<Long> entryCounts = scanDirectories(disk, directoryNames, copyConsumer);
+        List<Long> entryCounts = disk.visitDirectories(directoryNames, name -> scanDirectory(disk, name, copyConsumer));
         for (int index = 0; index < directoryNames.size(); index++) {
             if (entryCounts.get(index) == 0) {
                 disk.deleteFile(directoryNames.get(index));
@@ -66,32 +57,11 @@ final class BlobFiles {
         }
     }
 
-    /** Returns the entry count of each directory. */
-    private static List<Long> scanDirectories(Disk disk, List<String> directoryNames, Consumer<Copy> copyConsumer)
-            throws IOException {
-        try (ExecutorService pool = Executors.newFixedThreadPool(LISTING_THREAD_COUNT)) {
-            Executor executor = directoryNames.size() > 1 ? pool : Runnable::run;
-            List<CompletableFuture<Long>> scans = directoryNames.stream()
-                    .map(name -> CompletableFuture.supplyAsync(() -> scanDirectory(disk, name, copyConsumer), executor))
-                    .toList();
-            return scans.stream().map(CompletableFuture::join).toList();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof UncheckedIOException failure) {
-                throw failure.getCause();
-            }
-            throw e;
-        }
-    }
-
-    private static long scanDirectory(Disk disk, String directoryName, Consumer<Copy> copyConsumer) {
-        try {
-            long entryCount = disk.scanDirectory(
-                    directoryName,
-                    name -> FileNames.parseBlob(directoryName, name).ifPresent(copyConsumer));
-            disk.syncDirectory(directoryName);
-            return entryCount;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** Returns the entry count of the directory. */
+    private static long scanDirectory(Disk disk, String directoryName, Consumer<Copy> copyConsumer) throws IOException {
+        long entryCount = disk.scanDirectory(
+                directoryName, name -> FileNames.parseBlob(directoryName, name).ifPresent(copyConsumer));
+        disk.syncDirectory(directoryName);
+        return entryCount;
     }
 }

@@ -60,4 +60,18 @@ public interface Disk {
 
     /** Replaces the content of the lock file, neither atomically nor durably. */
     void saveLockRecord(byte[] record) throws IOException;
+
+    /** Returns the result of {@code visitor} for each directory, in order. A disk may visit several at once. */
+    default <T> List<T> visitDirectories(List<String> directoryNames, DirectoryVisitor<T> visitor) throws IOException {
+        List<T> results = new ArrayList<>();
+        for (String directoryName : directoryNames) {
+            results.add(visitor.visitDirectory(directoryName));
+        }
+        return results;
+    }
+
+    /** Blocking work on one directory. */
+    interface DirectoryVisitor<T> {
+        T visitDirectory(String directoryName) throws IOException;
+    }
 }

@@ -7,6 +7,7 @@ import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.MirroredFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -20,7 +21,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -29,6 +34,9 @@ import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system, locked against other processes while it is open. */
 public final class LocalDisk implements Disk, Closeable {
+    /** ext4 reads an indexed directory one block at a time, so this is the queue depth of a cold start. */
+    private static final int VISITOR_THREAD_COUNT = 64;
+
     private interface Opener<T> {
         T open() throws IOException;
     }
@@ -64,6 +72,21 @@ public final class LocalDisk implements Disk, Closeable {
     @Override
     public List<String> listFiles() throws IOException {
         return listDirectory(ROOT);
+    }
+
+    @Override
+    public <T> List<T> visitDirectories(List<String> directoryNames, DirectoryVisitor<T> visitor) throws IOException {
+        try (ExecutorService pool = Executors.newFixedThreadPool(VISITOR_THREAD_COUNT)) {
+            List<CompletableFuture<T>> visits = directoryNames.stream()
+                    .map(name -> CompletableFuture.supplyAsync(() -> visitUnchecked(name, visitor), pool))
+                    .toList();
+            return visits.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException failure) {
+                throw failure.getCause();
+            }
+            throw e;
+        }
     }
 
     @Override
@@ -249,6 +272,14 @@ public final class LocalDisk implements Disk, Closeable {
             try (FileChannel channel = FileChannel.open(parent)) {
                 channel.force(true);
             }
+        }
+    }
+
+    private static <T> T visitUnchecked(String directoryName, DirectoryVisitor<T> visitor) {
+        try {
+            return visitor.visitDirectory(directoryName);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }
