@@ -55,3 +55,13 @@ If the ledger can ping neither process, the first to be superseded five times in
 A retired directory hands its blobs over and exits with an error, as it exited before, because it cannot serve. A running node
 that is retired with an empty store does not exit: that is the end of every ordinary retire, and clients may still use its
 gateway.
+
+## A refused write that became "saved"
+
+One run of the black-box scenario `no_stale_miss_after_declared_loss` broke read-after-write. A write reached three replicas 0.3 s after they
+were cut off, and P9 refused it. Their leases still lasted, so its copies preceded the recorded ends. After the three were declared lost, an existence
+check on their side said "saved", and the majority said "not found". Three declared copies are outside the failure model, but no client had ever been told that the
+blob was saved, so the operator had no reason to expect a loss.
+
+Recorded ends now count only once a later renewal has succeeded, which is P9 for all copies before them. That alone would disown the last second of acknowledged
+writes, so those digests are kept in a set, at the cost of one insertion for each write.

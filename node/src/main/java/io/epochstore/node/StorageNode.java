@@ -1,5 +1,6 @@
 package io.epochstore.node;
 
+import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
@@ -112,9 +113,10 @@ public final class StorageNode implements RequestHandler {
 
         controlHandler = new ControlHandler(context, registrar);
         readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
-        existenceHandler = new ExistenceHandler(context, lease);
+        var confirmedCopies = new ConfirmedCopies(context, lease);
+        existenceHandler = new ExistenceHandler(context, lease, confirmedCopies);
         retryMeter = new RetryMeter(loop);
-        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, writeMeter, latencyNanos -> {
+        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, confirmedCopies, writeMeter, latencyNanos -> {
             sync.recordWriteLatency(latencyNanos);
             uploadPacer.recordWriteLatency(latencyNanos);
         });

@@ -135,6 +135,20 @@ class EpochLeaseTest extends NodeTestBase {
         }
     }
 
+    @Test
+    void acknowledgesNoCopyWhoseWriteWasRefusedWhileTheLeaseLasted() {
+        byte[] refusedContent = "frame-0002".getBytes(UTF_8);
+        Digest refusedDigest = Digest.compute(refusedContent);
+        assertThat(call(1, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+
+        assertFailure(call(1, new Put(firstEpoch, refusedDigest, refusedContent)), ErrorCode.NO_QUORUM);
+        scheduler.runFor(LEASE_DURATION);
+
+        assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
+    }
+
     private void failNodeWithoutItsKnowledge(int nodeId) {
         network.setMessageFilter((source, target, message) -> message instanceof Response.MapUpdate);
         ledger.publishNode(

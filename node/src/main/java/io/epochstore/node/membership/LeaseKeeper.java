@@ -43,6 +43,11 @@ public final class LeaseKeeper {
                 && context.loop().readNanos() - leaseStartNanos < EpochLease.DURATION_NANOS;
     }
 
+    /** Whether the ledger's majority has answered a renewal that began at {@code timeNanos} or later. */
+    public boolean wasRenewedAfter(long timeNanos) {
+        return leaseStartNanos - timeNanos >= 0;
+    }
+
     /**
      * Returns whether {@code lease_time} lets a write skip its majority check (P9). That never outlasts the epoch lease,
      * which is all that a declaration of loss waits for.

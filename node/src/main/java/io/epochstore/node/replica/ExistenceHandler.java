@@ -19,16 +19,16 @@ import java.util.function.Predicate;
 public final class ExistenceHandler {
     private final NodeContext context;
     private final LeaseKeeper lease;
-    private final LeasedCopies leasedCopies;
+    private final ConfirmedCopies confirmedCopies;
 
-    public ExistenceHandler(NodeContext context, LeaseKeeper lease) {
+    public ExistenceHandler(NodeContext context, LeaseKeeper lease, ConfirmedCopies confirmedCopies) {
         this.context = context;
         this.lease = lease;
-        this.leasedCopies = new LeasedCopies(context, lease);
+        this.confirmedCopies = confirmedCopies;
     }
 
     public void start() {
-        leasedCopies.start();
+        confirmedCopies.start();
     }
 
     public void handleCheckDigests(CheckDigests request, Consumer<Response> responder) {
@@ -78,6 +78,6 @@ public final class ExistenceHandler {
                 // A copy that is declared lost may be discarded, unless a verification exempts it.
                 && (context.view().getMap().lostDigests().isEmpty()
                         || !context.store().isDeclaredLost(digest))
-                && (hasLease || leasedCopies.containsCopy(digest));
+                && (hasLease || confirmedCopies.containsCopy(digest));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.node.replica;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.message.ErrorCode;
@@ -25,6 +26,7 @@ public final class WriteAcknowledger {
     private final NodeContext context;
     private final MajorityCheck majorityCheck;
     private final LeaseKeeper lease;
+    private final ConfirmedCopies confirmedCopies;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
 
@@ -32,11 +34,13 @@ public final class WriteAcknowledger {
             NodeContext context,
             MajorityCheck majorityCheck,
             LeaseKeeper lease,
+            ConfirmedCopies confirmedCopies,
             TrafficMeter meter,
             LongConsumer latencyListener) {
         this.context = context;
         this.majorityCheck = majorityCheck;
         this.lease = lease;
+        this.confirmedCopies = confirmedCopies;
         this.meter = meter;
         this.latencyListener = latencyListener;
     }
@@ -47,14 +51,15 @@ public final class WriteAcknowledger {
     }
 
     /** Starts the majority check, and returns the callback for the store's result. */
-    Consumer<WriteResult> beginAcknowledgment(long epoch, long size, boolean isPresent, Consumer<Response> responder) {
-        var acknowledgment = new Acknowledgment(epoch, size, isPresent, responder);
+    Consumer<WriteResult> beginAcknowledgment(Digest digest, long epoch, long size, boolean isPresent, Consumer<Response> responder) {
+        var acknowledgment = new Acknowledgment(digest, epoch, size, isPresent, responder);
         diskQueue.recordEntry(acknowledgment.startNanos);
         acknowledgment.checkMajority(acknowledgment.startNanos);
         return acknowledgment;
     }
 
     private final class Acknowledgment implements Consumer<WriteResult>, MajorityCheck.Callback {
+        private final Digest digest;
         private final long epoch;
         private final long size;
         private final boolean wasPresent;
@@ -65,7 +70,8 @@ public final class WriteAcknowledger {
         private @Nullable Failure failure;
         private int pendingCount = 1;
 
-        Acknowledgment(long epoch, long size, boolean wasPresent, Consumer<Response> responder) {
+        Acknowledgment(Digest digest, long epoch, long size, boolean wasPresent, Consumer<Response> responder) {
+            this.digest = digest;
             this.epoch = epoch;
             this.size = size;
             this.wasPresent = wasPresent;
@@ -111,11 +117,11 @@ public final class WriteAcknowledger {
                 checkMajority(nowNanos);
             } else {
                 meter.recordRequest(size, nowNanos - startNanos);
-                responder.accept(failure == null ? createResponse() : failure);
+                responder.accept(failure == null ? finishWrite() : failure);
             }
         }
 
-        private Response createResponse() {
+        private Response finishWrite() {
             long minWriteEpoch = majorityCheck.getMinWriteEpoch();
             if (epoch < minWriteEpoch) {
                 return context.view()
@@ -124,6 +130,7 @@ public final class WriteAcknowledger {
                                 "the write has epoch=%d, and the node was considered lost at epoch=%d"
                                         .formatted(epoch, minWriteEpoch));
             }
+            confirmedCopies.recordAcknowledgment(digest);
             // A copy that failed its verification was replaced, and counts as a removal. In doubt, the blob is new.
             return new Stored(epoch, wasPresent && context.store().getRemovalCount() == startRemovalCount);
         }

@@ -94,7 +94,7 @@ public final class WriteHandler {
             boolean isPresent = context.store().getCopyState(digest) == CopyState.DURABLE;
             Payload content = request.payload();
             var acknowledgment =
-                    acknowledger.beginAcknowledgment(request.epoch(), content.getLength(), isPresent, responder);
+                    acknowledger.beginAcknowledgment(request.digest(), request.epoch(), content.getLength(), isPresent, responder);
             context.store().appendBlob(digest, content, acknowledgment);
         });
     }
@@ -108,7 +108,7 @@ public final class WriteHandler {
             }
             ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
             if (upload != null) {
-                upload.commit(acknowledger.beginAcknowledgment(request.epoch(), upload.getSize(), false, responder));
+                upload.commit(acknowledger.beginAcknowledgment(request.digest(), request.epoch(), upload.getSize(), false, responder));
             } else if (state == CopyState.DURABLE
                     && (request.verifiedEpoch() < context.view().getSelf().incarnation()
                             || context.store().isDeclaredLost(request.digest()))) {
@@ -129,7 +129,7 @@ public final class WriteHandler {
             case DURABLE -> {
                 uploads.abortUpload(request.uploadId());
                 acknowledger
-                        .beginAcknowledgment(request.epoch(), 0, true, responder)
+                        .beginAcknowledgment(request.digest(), request.epoch(), 0, true, responder)
                         .accept(WriteResult.OK);
             }
             case PENDING ->
