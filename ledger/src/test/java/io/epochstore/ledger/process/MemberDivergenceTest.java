@@ -1,5 +1,9 @@
 package io.epochstore.ledger.process;
 
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,7 +59,7 @@ class MemberDivergenceTest {
     @Test
     void stopsTheFollowerButKeepsItsDirectoryUsableWithoutAMajorityForEitherState() throws Exception {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
-            int leader = ledger.findLeader(1);
+            int leader = pinLeader(ledger);
             int follower = leader % 3 + 1;
             int absent = follower % 3 + 1;
             ledger.stopMembers(absent);
@@ -85,6 +89,28 @@ class MemberDivergenceTest {
 
             waitUntil(() -> assertThat(isLagging.getAsBoolean()).isFalse());
         }
+    }
+
+    /** Returns the leader, and keeps the other members from starting elections until they restart. */
+    private static int pinLeader(TestLedger ledger) throws ReflectiveOperationException, IOException {
+        int leader;
+        do {
+            leader = ledger.findLeader(1);
+            for (int member = 1; member <= 3; member++) {
+                setElectionsEnabled(getMember(ledger, member), member == leader);
+            }
+        } while (ledger.findLeader(1) != leader);
+        return leader;
+    }
+
+    private static void setElectionsEnabled(RaftMember member, boolean isEnabled)
+            throws ReflectiveOperationException, IOException {
+        var server = (RaftServer) readField(readField(member, "replica"), "server");
+        RaftGroupId groupId = server.getGroupIds().iterator().next();
+        var request = isEnabled
+                ? LeaderElectionManagementRequest.newResume(ClientId.randomId(), server.getId(), groupId, 0)
+                : LeaderElectionManagementRequest.newPause(ClientId.randomId(), server.getId(), groupId, 0);
+        assertThat(server.leaderElectionManagement(request).isSuccess()).isTrue();
     }
 
     /** Changes the state during a command that has no effect on the others, as a build with other rules would. */
