@@ -69,6 +69,9 @@ With the filter, the handshake threads take 3% of the CPUs. Most of the loss is 
 around the start of a surge, and the compilers then take a fifth of the CPUs. Over the last 10 s, PUT goodput was 93, 91, 85, 92, 108 and 73%.
 Latency was normal after 2 s in all six runs.
 
+A throttle from the first handshake was too strict. 200 uploads from one host can overload a gateway on a busy machine, and
+`GatewayOverloadTest` then failed once with a client's timeout, probably its 2 s for connecting. `HandshakeThrottle` now lets 256 handshakes pass first.
+
 ## The restart
 
 A profile of 17 CPU seconds has 7 in the compilers, 5 on the handshake thread, 3 on the loops and 1 in the start. The generator uses 3 to 5 of its 6 CPUs.

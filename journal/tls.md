@@ -89,3 +89,8 @@ threads was set from outside, for one run each:
 
 `SCHED_IDLE` would starve repair while clients saturate a node. Its PUT figure is unexplained; that run uploaded 20% less. Only nodes lower the
 priority: in a user's program on a busy machine it would cut transfers to a tenth.
+
+## A buffer lost at shutdown
+
+CI once reported a leaked, decrypted buffer in `TlsAcceptorTest`. 248 further runs did not reproduce it. Reading found one race that fits: Netty's loop
+drops a task that arrives as it ends, without rejecting it, and socket threads pass their buffers to the loop in such tasks. `TaskHandoff` releases them in that case.

@@ -57,14 +57,14 @@ public final class TlsAcceptor implements AutoCloseable {
 
     private static final int MAX_OVERLOADED_WAITING_PER_ADDRESS = 4;
 
-    private static final long FULL_RETRY_MILLIS = 5;
-    private static final long OVERLOADED_INTERVAL_MILLIS = 100;
+    private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final EventLoop thread;
     private final Supplier<SslContext> contextSupplier;
     private final BooleanSupplier isOverloaded;
     private final int maxHandshakeCount;
     private final HandshakeQueue<PendingConnection> queue = new HandshakeQueue<>();
+    private final HandshakeThrottle throttle = new HandshakeThrottle(System.nanoTime());
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
     private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
     private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
@@ -76,7 +76,7 @@ public final class TlsAcceptor implements AutoCloseable {
      * Creates an acceptor. Both suppliers are called on its thread.
      *
      * @param contextSupplier asked for each connection, since certificates are reloaded
-     * @param isOverloaded while true, only 10 handshakes a second are started
+     * @param isOverloaded while true, a {@link HandshakeThrottle} applies
      */
     public TlsAcceptor(String threadName, Supplier<SslContext> contextSupplier, BooleanSupplier isOverloaded) {
         this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT);
@@ -127,32 +127,37 @@ public final class TlsAcceptor implements AutoCloseable {
         thread.parent().shutdownGracefully(0, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    private void scheduleBatch(long delayMillis) {
+    private void scheduleBatch(long delayNanos) {
         if (!isBatchScheduled) {
             isBatchScheduled = true;
-            thread.schedule(this::startBatch, delayMillis, TimeUnit.MILLISECONDS);
+            thread.schedule(this::startBatch, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     private void startBatch() {
         isBatchScheduled = false;
-        boolean isThrottled = isOverloaded.getAsBoolean();
+        long nowNanos = System.nanoTime();
+        boolean needsTokens = isOverloaded.getAsBoolean();
+        int batchSize = needsTokens ? Math.min(BATCH_SIZE, throttle.countTokens(nowNanos)) : BATCH_SIZE;
+        boolean isThrottled = batchSize < BATCH_SIZE;
         updateFilter(isThrottled);
         if (queue.isEmpty()) {
             return;
         }
-        long nowNanos = System.nanoTime();
         if (slotHolders.size() == maxHandshakeCount
                 && nowNanos - slotHolders.getFirst().startNanos >= SLOT_TIMEOUT_NANOS) {
             slotHolders.getFirst().evict();
         }
-        int startCount = Math.min(isThrottled ? 1 : BATCH_SIZE, maxHandshakeCount - slotHolders.size());
+        int startCount = Math.min(batchSize, maxHandshakeCount - slotHolders.size());
         if (isThrottled) {
-            scheduleBatch(OVERLOADED_INTERVAL_MILLIS);
+            scheduleBatch(HandshakeThrottle.INTERVAL_NANOS);
         } else {
-            scheduleBatch(startCount == 0 ? FULL_RETRY_MILLIS : 0);
+            scheduleBatch(startCount == 0 ? FULL_RETRY_NANOS : 0);
         }
         for (int count = 0; count < startCount && !queue.isEmpty(); count++) {
+            if (needsTokens) {
+                throttle.takeToken(nowNanos);
+            }
             queue.removeNext(nowNanos).startHandshake(nowNanos);
         }
     }

@@ -1,6 +1,5 @@
 package io.epochstore.node;
 
-import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
@@ -34,6 +33,7 @@ import io.epochstore.node.membership.Registrar;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.Suspicion;
 import io.epochstore.node.membership.ViewPersister;
+import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.node.replica.ExistenceHandler;
 import io.epochstore.node.replica.ReadHandler;
 import io.epochstore.node.replica.RetryMeter;
@@ -116,10 +116,11 @@ public final class StorageNode implements RequestHandler {
         var confirmedCopies = new ConfirmedCopies(context, lease);
         existenceHandler = new ExistenceHandler(context, lease, confirmedCopies);
         retryMeter = new RetryMeter(loop);
-        var acknowledger = new WriteAcknowledger(context, majorityCheck, lease, confirmedCopies, writeMeter, latencyNanos -> {
-            sync.recordWriteLatency(latencyNanos);
-            uploadPacer.recordWriteLatency(latencyNanos);
-        });
+        var acknowledger =
+                new WriteAcknowledger(context, majorityCheck, lease, confirmedCopies, writeMeter, latencyNanos -> {
+                    sync.recordWriteLatency(latencyNanos);
+                    uploadPacer.recordWriteLatency(latencyNanos);
+                });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);
     }

@@ -33,7 +33,8 @@ public final class ConfirmedCopies {
      * @param logEnds the end of each partition's log
      * @param acknowledgedDigests the writes that were acknowledged between this checkpoint and the next
      */
-    private record Checkpoint(long timeNanos, int[] partitions, LogPosition[] logEnds, Set<Digest> acknowledgedDigests) {}
+    private record Checkpoint(
+            long timeNanos, int[] partitions, LogPosition[] logEnds, Set<Digest> acknowledgedDigests) {}
 
     private final NodeContext context;
     private final LeaseKeeper lease;

@@ -51,7 +51,8 @@ public final class WriteAcknowledger {
     }
 
     /** Starts the majority check, and returns the callback for the store's result. */
-    Consumer<WriteResult> beginAcknowledgment(Digest digest, long epoch, long size, boolean isPresent, Consumer<Response> responder) {
+    Consumer<WriteResult> beginAcknowledgment(
+            Digest digest, long epoch, long size, boolean isPresent, Consumer<Response> responder) {
         var acknowledgment = new Acknowledgment(digest, epoch, size, isPresent, responder);
         diskQueue.recordEntry(acknowledgment.startNanos);
         acknowledgment.checkMajority(acknowledgment.startNanos);

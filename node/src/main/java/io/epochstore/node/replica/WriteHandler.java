@@ -93,8 +93,8 @@ public final class WriteHandler {
         admitWrite(request.epoch(), digest, responder, () -> {
             boolean isPresent = context.store().getCopyState(digest) == CopyState.DURABLE;
             Payload content = request.payload();
-            var acknowledgment =
-                    acknowledger.beginAcknowledgment(request.digest(), request.epoch(), content.getLength(), isPresent, responder);
+            var acknowledgment = acknowledger.beginAcknowledgment(
+                    request.digest(), request.epoch(), content.getLength(), isPresent, responder);
             context.store().appendBlob(digest, content, acknowledgment);
         });
     }
@@ -108,7 +108,8 @@ public final class WriteHandler {
             }
             ChunkedUpload upload = uploads.removeCompleteUpload(request.uploadId(), request.digest());
             if (upload != null) {
-                upload.commit(acknowledger.beginAcknowledgment(request.digest(), request.epoch(), upload.getSize(), false, responder));
+                upload.commit(acknowledger.beginAcknowledgment(
+                        request.digest(), request.epoch(), upload.getSize(), false, responder));
             } else if (state == CopyState.DURABLE
                     && (request.verifiedEpoch() < context.view().getSelf().incarnation()
                             || context.store().isDeclaredLost(request.digest()))) {
