@@ -11,6 +11,7 @@
   <modules>
     <module>core</module>
     <module>testing/testkit</module>
+    <module>reapi</module>
     <module>net</module>
     <module>store</module>
     <module>client</module>
@@ -157,7 +158,7 @@
       <id>lint</id>
       <properties>
         <!-- Messages are records that carry blob content as byte[], and are never compared. -->
-        <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.epochstore -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
+        <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:UnannotatedSubPackages=io.epochstore.reapi.proto -XepOpt:NullAway:AnnotatedPackages=io.epochstore -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
       </properties>
       <build>
         <plugins>

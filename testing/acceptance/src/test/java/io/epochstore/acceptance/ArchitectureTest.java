@@ -46,18 +46,19 @@ class ArchitectureTest {
     @ParameterizedTest(name = "{0} uses only: {1}")
     @CsvSource(textBlock = """
             core,        core
+            reapi,       core
             net,         core
             store,       core
-            client,      core net
+            client,      core net reapi
             http,        core net
             common,      core
             credentials, core net common
             admin.api,   core
             admin,       core common
             ledger,      core net http admin.api
-            node,        core net http store client
+            node,        core net http store client reapi
             launcher,    core net client common credentials admin
-            bench,       core net client common admin launcher
+            bench,       core net client common admin launcher reapi
             example,     core client
             """)
     void modulesDependOnlyOnLowerModules(String module, String allowedModules) {
