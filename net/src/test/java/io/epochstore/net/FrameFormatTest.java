@@ -16,6 +16,7 @@ import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.testkit.Fuzzer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -102,21 +102,17 @@ class FrameFormatTest {
     }
 
     @Test
-    void survivesMutatedStreams() throws IOException {
-        SplittableRandom random = new SplittableRandom(1);
+    void survivesMutatedStreams() {
         ByteArrayOutputStream valid = new ByteArrayOutputStream();
         valid.writeBytes(RawConnection.HELLO);
         IntStream.rangeClosed(1, 4).forEach(requestId -> valid.writeBytes(encodeRequest(requestId, PUT_BODY)));
-        for (int round = 0; round < 500; round++) {
-            byte[] bytes = Arrays.copyOf(valid.toByteArray(), 1 + random.nextInt(valid.size()));
-            random.ints(1 + random.nextInt(3), 0, bytes.length)
-                    .forEach(index -> bytes[index] = (byte) random.nextInt());
+        Fuzzer.fuzzInput(valid.toByteArray(), 500, bytes -> {
             try (RawConnection connection = new RawConnection(server)) {
                 connection.writeBytes(bytes);
                 connection.shutdownOutput();
                 connection.readToEnd();
             }
-        }
+        });
         assertThat(fixture.uncaughtExceptions).isEmpty();
     }
 
