@@ -4,6 +4,7 @@ import io.epochstore.net.security.Authorizer;
 import io.epochstore.net.security.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Set;
 
 /** Decides who may use a route, before the request body is read. */
 @FunctionalInterface
@@ -26,6 +27,12 @@ public interface AccessPolicy {
     /** Requires a token with {@code role}, as a bearer token or as the password of basic authentication. */
     static AccessPolicy requireRole(Authorizer authorizer, Role role) {
         return new TokenPolicy(authorizer, role);
+    }
+
+    /** Returns the roles of the request's token; none if it has no valid one. */
+    static Set<Role> getRoles(Authorizer authorizer, HttpExchange exchange) {
+        String token = TokenPolicy.findToken(exchange);
+        return token == null ? Set.of() : authorizer.getRoles(token);
     }
 
     /** Returns normally, or throws {@link HttpException} with 401 or 403. */

@@ -14,9 +14,7 @@ import org.jspecify.annotations.Nullable;
 record TokenPolicy(Authorizer authorizer, Role role) implements AccessPolicy {
     @Override
     public void authorizeRequest(HttpExchange exchange) {
-        String header = exchange.findHeader(HttpHeaderNames.AUTHORIZATION);
-        String token = header == null ? null : findToken(header);
-        Set<Role> roles = token == null ? Set.of() : authorizer.getRoles(token);
+        Set<Role> roles = AccessPolicy.getRoles(authorizer, exchange);
         if (roles.isEmpty()) {
             // A Basic challenge would open a password dialog in browsers. Git LFS reads its own header first.
             exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"Epochstore\"")
@@ -24,7 +22,9 @@ record TokenPolicy(Authorizer authorizer, Role role) implements AccessPolicy {
             throw new HttpException(
                     HttpResponseStatus.UNAUTHORIZED,
                     "UNAUTHORIZED",
-                    token == null ? "expected the header 'Authorization: Bearer TOKEN'" : "the token is not valid");
+                    findToken(exchange) == null
+                            ? "expected the header 'Authorization: Bearer TOKEN'"
+                            : "the token is not valid");
         }
         if (!roles.contains(role)) {
             throw new HttpException(
@@ -32,7 +32,11 @@ record TokenPolicy(Authorizer authorizer, Role role) implements AccessPolicy {
         }
     }
 
-    private static @Nullable String findToken(String header) {
+    static @Nullable String findToken(HttpExchange exchange) {
+        String header = exchange.findHeader(HttpHeaderNames.AUTHORIZATION);
+        if (header == null) {
+            return null;
+        }
         int spaceIndex = header.indexOf(' ');
         String value = header.substring(spaceIndex + 1).strip();
         return switch (header.substring(0, spaceIndex + 1).toLowerCase(Locale.ROOT)) {

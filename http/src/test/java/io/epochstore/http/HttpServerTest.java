@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -317,7 +318,7 @@ class HttpServerTest {
     }
 
     private void startServer(HttpLimits limits) {
-        Authorizer authorizer = TokenAuthorizer.createForToken(Role.READ, TOKEN);
+        Authorizer authorizer = TokenAuthorizer.createForTokens(Map.of(Role.READ, TOKEN));
         Router router = new Router()
                 .addRoute(
                         GET,

@@ -124,6 +124,7 @@ final class ClusterDirectory {
             values.put("credentials", prepareMachineDirectory(entry));
         } else if (entry instanceof ProcessEntry.Ledger) {
             values.put("admin-token-file", getCredentials().getTokenFile(Role.ADMIN));
+            values.put("admin-read-token-file", getCredentials().getTokenFile(Role.ADMIN_READ));
         }
         if (entry instanceof ProcessEntry.Node node) {
             values.put("rack", node.rack());

@@ -1,5 +1,6 @@
 package io.epochstore.admin.client;
 
+import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
@@ -24,9 +25,8 @@ import tools.jackson.databind.node.BinaryNode;
 /** Sends a JSON request to the first ledger member that can answer it. Thread-safe. */
 final class FailoverHttpClient implements AutoCloseable {
     /** Named in the history. A header has to be ASCII. */
-    private static final String OPERATOR = System.getenv()
-            .getOrDefault("EPOCHSTORE_OPERATOR", System.getProperty("user.name"))
-            .replaceAll("[^ -~]", "?");
+    private static final String OPERATOR =
+            System.getenv().getOrDefault("EPOCHSTORE_OPERATOR", System.getProperty("user.name"));
 
     /** A member without a quorum takes 3 s at most to answer with its stale state. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
@@ -110,7 +110,7 @@ final class FailoverHttpClient implements AutoCloseable {
         if (isChange) {
             request.header("Content-Type", "application/json")
                     .header("Idempotency-Key", idempotencyKey)
-                    .header("Epochstore-Operator", OPERATOR);
+                    .header(OperatorHeader.NAME, OperatorHeader.formatValue(OPERATOR));
         }
         HttpResponse<byte[]> response;
         try {

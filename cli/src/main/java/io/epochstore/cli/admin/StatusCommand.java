@@ -105,11 +105,11 @@ public final class StatusCommand implements Callable<Integer> {
                 .orElse("none");
     }
 
-    private static String formatTraffic(long requestsPerSecond, long bytesPerSecond, long p99Micros) {
+    private static String formatTraffic(double requestsPerSecond, long bytesPerSecond, long p99Micros) {
         return String.format(
                 Locale.ROOT,
                 "%s/s, %s/s, p99 %.1f ms",
-                formatCount(requestsPerSecond),
+                formatCount(Math.round(requestsPerSecond)),
                 formatBytes(bytesPerSecond),
                 p99Micros / 1000.0);
     }

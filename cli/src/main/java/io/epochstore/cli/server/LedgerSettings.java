@@ -5,7 +5,10 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.common.PrivateFiles;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.net.security.Role;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,6 +20,13 @@ final class LedgerSettings extends ProcessSettings {
             description = "A file with the admin token. Required without --credentials.")
     @Nullable
     Path adminTokenFile;
+
+    @Option(
+            names = "--admin-read-token-file",
+            paramLabel = "FILE",
+            description = "A file with a token that only reads the admin API. Ignored with --credentials.")
+    @Nullable
+    Path adminReadTokenFile;
 
     LedgerConfig toConfig() {
         MemberAddress address = listLedgerMembers().stream()
@@ -32,10 +42,20 @@ final class LedgerSettings extends ProcessSettings {
                 getDataDirectory(),
                 listLedgerMembers(),
                 loadCredentials(true),
-                credentialsDirectory != null
-                        ? null
-                        : PrivateFiles.readText(requireValue(adminTokenFile, "admin-token-file"))
-                                .strip(),
+                credentialsDirectory != null ? Map.of() : readAdminTokens(),
                 isInsecureAllowed);
+    }
+
+    private Map<Role, String> readAdminTokens() {
+        Map<Role, String> tokens = new EnumMap<>(Role.class);
+        tokens.put(
+                Role.ADMIN,
+                PrivateFiles.readText(requireValue(adminTokenFile, "admin-token-file"))
+                        .strip());
+        if (adminReadTokenFile != null) {
+            tokens.put(
+                    Role.ADMIN_READ, PrivateFiles.readText(adminReadTokenFile).strip());
+        }
+        return tokens;
     }
 }

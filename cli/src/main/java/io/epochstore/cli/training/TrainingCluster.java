@@ -7,6 +7,7 @@ import io.epochstore.launcher.PortAllocator;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.net.security.Role;
 import io.epochstore.node.process.NodeProcess;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.io.IOException;
@@ -93,6 +94,13 @@ final class TrainingCluster implements AutoCloseable {
 
     private LedgerConfig createConfig(MemberAddress address) {
         return new LedgerConfig(
-                clusterId, address, HOST, directory.resolve(address.name()), addresses, null, adminToken, false);
+                clusterId,
+                address,
+                HOST,
+                directory.resolve(address.name()),
+                addresses,
+                null,
+                Map.of(Role.ADMIN, adminToken),
+                false);
     }
 }

@@ -3,6 +3,7 @@ package io.epochstore.ledger.admin;
 import io.epochstore.admin.api.AdminJson;
 import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.Freshness;
+import io.epochstore.admin.api.TokenRole;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
@@ -79,6 +80,8 @@ public final class AdminApi implements AutoCloseable {
                 AdminRoute.SEEDS.path(),
                 readPolicy,
                 exchange -> exchange.sendJson(HttpResponseStatus.OK, AdminJson.createDocument(queries.listSeeds())));
+        router.addRoute(
+                HttpMethod.GET, AdminRoute.TOKEN.path(), readPolicy, exchange -> sendRole(exchange, authorizer));
         router.addControlRoute(
                 "/metrics",
                 readPolicy,
@@ -171,6 +174,11 @@ public final class AdminApi implements AutoCloseable {
         exchange.setHeader("Epochstore-Epoch", state.getEpoch())
                 .sendBytes(
                         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, StateFile.encodeState(state));
+    }
+
+    private static void sendRole(HttpExchange exchange, Authorizer authorizer) {
+        Role role = AccessPolicy.getRoles(authorizer, exchange).contains(Role.ADMIN) ? Role.ADMIN : Role.ADMIN_READ;
+        exchange.sendJson(HttpResponseStatus.OK, AdminJson.createDocument(new TokenRole(role.getKey())));
     }
 
     private void sendReadiness(HttpExchange exchange) {

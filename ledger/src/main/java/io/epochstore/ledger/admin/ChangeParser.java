@@ -4,6 +4,7 @@ import static io.epochstore.ledger.state.RequestValidation.MAX_NAME_LENGTH;
 import static io.epochstore.ledger.state.RequestValidation.MAX_REASON_LENGTH;
 
 import io.epochstore.admin.api.MembersRequest;
+import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.admin.api.VersionRequest;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
@@ -138,11 +139,19 @@ final class ChangeParser {
 
     /** The caller names the operator. Without a name, the history shows the caller's role. */
     private static String parseOperator(HttpExchange exchange, @Nullable String bodyValue) {
-        String operator = checkText(
-                "operator",
-                bodyValue != null ? bodyValue : exchange.findHeader("Epochstore-Operator"),
-                MAX_NAME_LENGTH);
+        String operator =
+                checkText("operator", bodyValue != null ? bodyValue : findOperatorHeader(exchange), MAX_NAME_LENGTH);
         return operator.isEmpty() ? Role.ADMIN.getKey() : operator;
+    }
+
+    private static @Nullable String findOperatorHeader(HttpExchange exchange) {
+        String value = exchange.findHeader(OperatorHeader.NAME);
+        try {
+            return value == null ? null : OperatorHeader.parseValue(value);
+        } catch (IllegalArgumentException e) {
+            throw HttpException.createInvalidRequest(
+                    "invalid percent-encoding in %s '%.80s'".formatted(OperatorHeader.NAME, value));
+        }
     }
 
     private static <T> List<T> parseList(

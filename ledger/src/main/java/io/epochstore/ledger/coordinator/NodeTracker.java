@@ -11,6 +11,7 @@ import io.epochstore.ledger.planner.UsageReport;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -99,14 +100,14 @@ final class NodeTracker {
                 return;
             }
             double seconds = (nowNanos - windowStartNanos) / NANOS_PER_SECOND;
-            ToLongFunction<ToLongFunction<NodeStatistics>> rate =
-                    counter -> Math.round(Math.max(0, counter.applyAsLong(end) - counter.applyAsLong(start)) / seconds);
+            ToDoubleFunction<ToLongFunction<NodeStatistics>> rate =
+                    counter -> Math.max(0, counter.applyAsLong(end) - counter.applyAsLong(start)) / seconds;
             traffic = new Traffic(
-                    rate.applyAsLong(NodeStatistics::readCount),
-                    rate.applyAsLong(NodeStatistics::readBytes),
-                    rate.applyAsLong(NodeStatistics::writeCount),
-                    rate.applyAsLong(NodeStatistics::writeBytes),
-                    rate.applyAsLong(NodeStatistics::movedBytes),
+                    rate.applyAsDouble(NodeStatistics::readCount),
+                    Math.round(rate.applyAsDouble(NodeStatistics::readBytes)),
+                    rate.applyAsDouble(NodeStatistics::writeCount),
+                    Math.round(rate.applyAsDouble(NodeStatistics::writeBytes)),
+                    Math.round(rate.applyAsDouble(NodeStatistics::movedBytes)),
                     end.readP99Micros(),
                     end.writeP99Micros());
         }

@@ -26,7 +26,7 @@ final class WaveSize {
                 (double) settings.getValue(Setting.REPAIR_NODE_RATE),
                 (double) settings.getValue(Setting.REPAIR_CLUSTER_RATE) / nodeCount);
         Traffic traffic = observation.sumTraffic();
-        double requestsPerSecond = (double) (traffic.readsPerSecond() + traffic.writesPerSecond()) / nodeCount;
+        double requestsPerSecond = (traffic.readsPerSecond() + traffic.writesPerSecond()) / nodeCount;
         double adaptiveBytes =
                 budgetBytesPerSecond * IDLE_WAVE_SECONDS / (1 + requestsPerSecond / HALVING_REQUESTS_PER_SECOND);
         long waveBytes = Math.max(settings.getValue(Setting.WAVE_SIZE), (long) adaptiveBytes);

@@ -10,6 +10,7 @@ import io.epochstore.net.security.Role;
 import io.epochstore.net.security.TokenAuthorizer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param members for {@link LedgerProcess#formatDirectory}, all founding members. For {@link LedgerProcess#start}, any
  *     members through which an empty directory finds the ledger.
  * @param credentials null for plain text
- * @param adminToken the admin API's only token; ignored if there are credentials, which have their own tokens
+ * @param adminTokens the admin API's tokens; ignored if there are credentials, which have their own tokens
  * @param isInsecureAllowed permits a {@code listenHost} beyond loopback without credentials
  */
 public record LedgerConfig(
@@ -30,7 +31,7 @@ public record LedgerConfig(
         Path dataDirectory,
         List<MemberAddress> members,
         @Nullable Credentials credentials,
-        @Nullable String adminToken,
+        Map<Role, String> adminTokens,
         boolean isInsecureAllowed) {
     public LedgerConfig {
         if (members.stream().map(MemberAddress::name).distinct().count() < members.size()) {
@@ -42,10 +43,10 @@ public record LedgerConfig(
         if (credentials != null) {
             return credentials.getAuthorizer();
         }
-        if (adminToken == null) {
+        if (!adminTokens.containsKey(Role.ADMIN)) {
             throw new IllegalArgumentException("the admin API needs credentials or an admin token");
         }
-        return TokenAuthorizer.createForToken(Role.ADMIN, adminToken);
+        return TokenAuthorizer.createForTokens(adminTokens);
     }
 
     ServerConfig createServerConfig(int port) {

@@ -39,6 +39,7 @@ final class HealthChecks {
         checkLedger(member);
         checkRedundancy(redundancy);
         checkAvailability();
+        RackCheck.addCheck(state, checks);
         new NodeChecks(state, observation, checks).addChecks();
         for (OperationStatus operation : operations) {
             if (operation.state() == OperationState.BLOCKED) {

@@ -85,7 +85,7 @@ class AdminApiTest {
                             "epochstore_ledger_members 3.0",
                             "epochstore_cluster_blobs_by_copies{live_copies=\"3\"",
                             "epochstore_cluster_node_up{node=\"node-1\"");
-            for (String path : List.of("/healthz", "/openapi.json", "/v1/ledger/backup")) {
+            for (String path : List.of("/healthz", "/openapi.json", "/v1/ledger/backup", "/v1/token")) {
                 waitUntil(() -> assertThat(
                                 ledger.sendRequest(follower, "GET", path, "").status())
                         .isEqualTo(200));

@@ -7,6 +7,7 @@ import io.epochstore.core.settings.Settings;
 import io.epochstore.http.Json;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.net.security.Credentials;
+import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -131,7 +132,14 @@ final class TestLedger implements AutoCloseable {
     LedgerConfig getConfig(int member) {
         List<MemberAddress> founders = List.of(getAddress(1), getAddress(2), getAddress(3));
         return new LedgerConfig(
-                clusterId, getAddress(member), "127.0.0.1", getDirectory(member), founders, credentials, TOKEN, false);
+                clusterId,
+                getAddress(member),
+                "127.0.0.1",
+                getDirectory(member),
+                founders,
+                credentials,
+                Map.of(Role.ADMIN, TOKEN),
+                false);
     }
 
     LedgerProcess getProcess(int member) {

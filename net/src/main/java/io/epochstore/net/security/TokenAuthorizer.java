@@ -30,12 +30,20 @@ public final class TokenAuthorizer implements Authorizer {
         this.rolesByHash = rolesByHash;
     }
 
-    public static TokenAuthorizer createForToken(Role role, String token) {
-        if (!token.matches("\\S+")) {
-            throw new IllegalArgumentException(
-                    "the token of role=%s is empty or contains white space".formatted(role.getKey()));
-        }
-        return new TokenAuthorizer(Map.of(hashText(deriveRpcToken(token)), role.getImpliedRoles()));
+    /** Throws {@link IllegalArgumentException} if a token is malformed, or has two roles. */
+    public static TokenAuthorizer createForTokens(Map<Role, String> tokensByRole) {
+        Map<Digest, Set<Role>> rolesByHash = new TreeMap<>();
+        tokensByRole.forEach((role, token) -> {
+            if (!token.matches("\\S+")) {
+                throw new IllegalArgumentException(
+                        "the token of role=%s is empty or contains white space".formatted(role.getKey()));
+            }
+            if (rolesByHash.put(hashText(deriveRpcToken(token)), role.getImpliedRoles()) != null) {
+                throw new IllegalArgumentException(
+                        "the token of role=%s is also that of another role".formatted(role.getKey()));
+            }
+        });
+        return new TokenAuthorizer(rolesByHash);
     }
 
     /** Parses a token file, or throws {@link IllegalArgumentException}. */

@@ -1,0 +1,35 @@
+package io.epochstore.ledger.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.admin.api.HealthCheck;
+import io.epochstore.core.map.OperationType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RackCheckTest {
+    @ParameterizedTest
+    @CsvSource({"1, 2 more rack(s)", "2, 1 more rack(s)"})
+    void warnsOfFewerThanThreeRacks(int rackCount, String expectedAdvice) {
+        CoordinatorFixture fixture = new CoordinatorFixture(6, rackCount);
+
+        HealthCheck check = fixture.getCheck("SHARED_RACK");
+
+        assertThat(fixture.describeCluster().health()).isEqualTo(HealthCheck.Severity.WARNING);
+        assertThat(check.message()).startsWith(fixture.getState().map().getPartitionCount() + " partitions");
+        assertThat(check.advice()).contains(expectedAdvice);
+    }
+
+    @Test
+    void warnsWhileTheThirdRackIsDrained() {
+        CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
+        assertThat(fixture.listCheckCodes()).isEmpty();
+
+        fixture.runOperation(OperationType.DRAIN, "node-1", "node-4");
+        assertThat(fixture.listCheckCodes()).containsExactly("SHARED_RACK");
+
+        fixture.runOperation(OperationType.RESUME, "node-1", "node-4");
+        fixture.runUntil(() -> fixture.listCheckCodes().isEmpty(), 60);
+    }
+}
