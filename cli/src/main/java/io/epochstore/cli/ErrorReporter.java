@@ -7,6 +7,7 @@ import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.OperationFailedException;
+import io.epochstore.common.ErrorMessages;
 import io.epochstore.common.ToolException;
 import io.epochstore.common.WaitTimeoutException;
 import java.io.IOException;
@@ -83,8 +84,10 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
             case UncheckedIOException e ->
                 new CommandException(
                         ExitCode.ERROR,
-                        e.getCause() instanceof FileSystemException cause ? Formats.formatIoError(cause) : message);
-            case IOException e -> new CommandException(ExitCode.ERROR, Formats.formatIoError(e));
+                        e.getCause() instanceof FileSystemException cause
+                                ? ErrorMessages.describeError(cause)
+                                : message);
+            case IOException e -> new CommandException(ExitCode.ERROR, ErrorMessages.describeError(e));
             case ToolException _ -> new CommandException(ExitCode.ERROR, message);
             default -> {
                 LoggerFactory.getLogger(ErrorReporter.class).error("unexpected exception", exception);

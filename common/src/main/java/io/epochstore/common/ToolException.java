@@ -9,6 +9,6 @@ public final class ToolException extends RuntimeException {
     }
 
     public ToolException(String message, Throwable cause) {
-        super(message + ": " + cause, cause);
+        super(message + ": " + ErrorMessages.describeError(cause), cause);
     }
 }

@@ -1,10 +1,10 @@
 package io.epochstore.http;
 
+import io.epochstore.common.ErrorMessages;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The JSON dialect of every API: records with snake_case property names, and explicit nulls. */
@@ -31,14 +31,11 @@ public final class Json {
         T value;
         try {
             value = reader.forType(type).readValue(body);
-        } catch (UnrecognizedPropertyException e) {
-            throw HttpException.createInvalidRequest("invalid JSON body: unknown field '%s', expected one of %s"
-                    .formatted(e.getPropertyName(), e.getKnownPropertyIds()));
         } catch (JacksonException e) {
             if (e.getCause() instanceof HttpException refusal) {
                 throw refusal;
             }
-            throw HttpException.createInvalidRequest("invalid JSON body: " + e.getOriginalMessage());
+            throw HttpException.createInvalidRequest("invalid JSON body: " + ErrorMessages.describeError(e));
         }
         if (value == null) {
             throw HttpException.createInvalidRequest("invalid JSON body: expected an object, found null");

@@ -1,7 +1,6 @@
 package io.epochstore.launcher;
 
 import io.epochstore.core.settings.Setting;
-import io.epochstore.core.settings.Settings;
 import io.epochstore.core.settings.Unit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -65,7 +64,7 @@ public final class ClusterOptions {
 
     /** Sets a cluster-wide setting, such as {@code down_timeout} to {@code 2s}. */
     public ClusterOptions putSetting(String key, String value) {
-        Settings.DEFAULTS.withValue(key, value);
+        Setting.parseKey(key).checkValue(value);
         settings.put(Setting.parseKey(key).getKey(), value);
         return this;
     }

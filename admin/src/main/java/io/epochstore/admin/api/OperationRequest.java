@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param digests for {@link OperationType#DECLARE_LOSS}, the blobs that have no intact copy
  * @param operator overrides the header {@code Epochstore-Operator}
  * @param expectedEpoch refuses the request unless the cluster is at this epoch
+ * @param duration for {@link OperationType#MAINTENANCE}, replaces {@code maintenance_timeout} for these nodes
  */
 public record OperationRequest(
         @Nullable String type,
@@ -19,16 +20,17 @@ public record OperationRequest(
         @Nullable String operator,
         @Nullable String reason,
         boolean dryRun,
-        @Nullable Long expectedEpoch) {
+        @Nullable Long expectedEpoch,
+        @Nullable String duration) {
     public static OperationRequest of(OperationType type, List<String> nodes) {
-        return new OperationRequest(type.getKey(), nodes, null, null, null, false, null);
+        return new OperationRequest(type.getKey(), nodes, null, null, null, false, null, null);
     }
 
     public OperationRequest withReason(String newReason) {
-        return new OperationRequest(type, nodes, digests, operator, newReason, dryRun, expectedEpoch);
+        return new OperationRequest(type, nodes, digests, operator, newReason, dryRun, expectedEpoch, duration);
     }
 
     public OperationRequest withDryRun() {
-        return new OperationRequest(type, nodes, digests, operator, reason, true, expectedEpoch);
+        return new OperationRequest(type, nodes, digests, operator, reason, true, expectedEpoch, duration);
     }
 }

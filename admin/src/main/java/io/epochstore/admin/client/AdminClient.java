@@ -13,6 +13,7 @@ import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.api.SettingList;
+import io.epochstore.common.ErrorMessages;
 import io.epochstore.common.Polling;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationState;
@@ -82,7 +83,7 @@ public final class AdminClient implements AutoCloseable {
                     200,
                     AdminException.INVALID_RESPONSE,
                     "cannot read the response to %s %s: %s"
-                            .formatted(route.method(), route.path(), e.getOriginalMessage()));
+                            .formatted(route.method(), route.path(), ErrorMessages.describeError(e)));
         }
     }
 

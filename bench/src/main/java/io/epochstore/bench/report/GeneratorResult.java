@@ -3,6 +3,7 @@ package io.epochstore.bench.report;
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.event.EventResult;
 import io.epochstore.bench.load.SecondStatistics;
+import io.epochstore.common.ErrorMessages;
 import io.epochstore.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,7 +81,7 @@ public record GeneratorResult(
             }
             return Json.MAPPER.treeToValue(document, GeneratorResult.class);
         } catch (IOException | JacksonException e) {
-            throw new BenchException("cannot read result file %s: %s", file, e);
+            throw new BenchException("cannot read result file %s: %s", file, ErrorMessages.describeError(e));
         }
     }
 

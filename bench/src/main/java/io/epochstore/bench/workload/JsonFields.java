@@ -26,9 +26,10 @@ final class JsonFields {
         this.path = path;
     }
 
+    /** A null is present, so that it is refused like any value of the wrong type. */
     boolean hasField(String key) {
         knownKeys.add(key);
-        return object.hasNonNull(key);
+        return object.has(key);
     }
 
     double getNumber(String key, double min, double max) {
@@ -93,7 +94,7 @@ final class JsonFields {
     Map<String, String> getScalars() {
         Map<String, String> scalars = new LinkedHashMap<>();
         for (Map.Entry<String, JsonNode> field : object.properties()) {
-            if (!field.getValue().isValueNode()) {
+            if (!field.getValue().isString() && !field.getValue().isNumber()) {
                 throw createError(field.getKey(), "a string or a number");
             }
             scalars.put(field.getKey(), field.getValue().asString());

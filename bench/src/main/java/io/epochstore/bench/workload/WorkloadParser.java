@@ -1,6 +1,7 @@
 package io.epochstore.bench.workload;
 
 import io.epochstore.bench.BenchException;
+import io.epochstore.common.ErrorMessages;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.settings.Setting;
@@ -34,7 +35,7 @@ public final class WorkloadParser {
             }
             return parseJson(json);
         } catch (IOException e) {
-            throw new BenchException("cannot read workload %s: %s", file, e);
+            throw new BenchException("cannot read workload %s: %s", file, ErrorMessages.describeError(e));
         } catch (BenchException e) {
             throw new BenchException("invalid workload %s: %s", file, String.valueOf(e.getMessage()));
         }
@@ -44,9 +45,7 @@ public final class WorkloadParser {
         try {
             return parseWorkload(new JsonFields(MAPPER.readTree(json), ""));
         } catch (JacksonException e) {
-            String location =
-                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-            throw new BenchException("malformed JSON%s: %s", location, e.getOriginalMessage());
+            throw new BenchException("%s", ErrorMessages.describeError(e));
         }
     }
 
@@ -91,9 +90,9 @@ public final class WorkloadParser {
                 fields.hasField("settings") ? fields.getObject("settings").getScalars() : Map.of();
         settings.forEach((key, value) -> {
             try {
-                Setting.parseKey(key).getUnit().parseValue(value);
+                Setting.parseKey(key).checkValue(value);
             } catch (IllegalArgumentException e) {
-                throw new BenchException("%s.%s: %s", fields.getPath("settings"), key, String.valueOf(e.getMessage()));
+                throw new BenchException("%s: %s", fields.getPath("settings"), String.valueOf(e.getMessage()));
             }
         });
         fields.rejectUnknownFields();

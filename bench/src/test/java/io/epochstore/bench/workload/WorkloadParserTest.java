@@ -66,6 +66,14 @@ class WorkloadParserTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource({"put, phases[0].mix.put is null", "recent_fraction, phases[0].recent_fraction is null"})
+    void rejectsNullInsteadOfUsingTheDefault(String key, String expectedMessage) {
+        String json = Fixtures.createWorkloadJson("").replaceFirst("(\"%s\": )[\\d.]+".formatted(key), "$1null");
+
+        assertThatThrownBy(() -> Fixtures.parseWorkload(json)).hasMessageContaining(expectedMessage);
+    }
+
     @Test
     void rejectsReadFractionsAboveOne() {
         String json = Fixtures.createWorkloadJson("").replace("\"recent_fraction\": 0.2", "\"recent_fraction\": 0.9");

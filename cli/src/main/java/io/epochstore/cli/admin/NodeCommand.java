@@ -16,8 +16,11 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Unit;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +56,10 @@ public final class NodeCommand {
         @Option(names = "--expected-epoch", paramLabel = "N", description = "Fail unless the cluster is at this epoch.")
         @Nullable
         Long expectedEpoch;
+
+        /** An option of {@code maintenance} alone. */
+        @Nullable
+        String duration;
     }
 
     @Command(name = "list", description = "List the nodes.")
@@ -85,7 +92,15 @@ public final class NodeCommand {
     }
 
     @Command(name = "maintenance", description = "Make nodes safe to stop for a while, without moving their data.")
-    void startMaintenance(@Mixin RequestOptions options) {
+    void startMaintenance(
+            @Mixin RequestOptions options,
+            @Option(
+                            names = "--duration",
+                            paramLabel = "DURATION",
+                            description = "Copy their data again only after this time. Default: maintenance_timeout.")
+                    @Nullable
+                    Duration duration) {
+        options.duration = duration == null ? null : Unit.DURATION.formatValue(duration.toNanos());
         runOperation(OperationType.MAINTENANCE, options, List.of());
     }
 
@@ -112,16 +127,21 @@ public final class NodeCommand {
             name = "patch",
             description = {
                 "Take hosts through maintenance in safe batches, and run a command for each.",
-                "A selected node stands for its whole host. Without NAME or --rack, all ACTIVE nodes are selected."
+                "A selected node stands for its whole host. Without NAME, --host or --rack, all ACTIVE nodes are selected."
             })
     void patchNodes(@Mixin RollingPatch patch) {
+        if (patch.isDryRun) {
+            List<List<String>> batches = connection.callAdmin(patch::planBatches);
+            output.printResult(Map.of("batches", batches), () -> formatBatches(batches));
+            return;
+        }
         List<String> patchedNames = connection.callAdmin(patch::patchNodes);
         output.printResult(Map.of("patched", patchedNames), () -> "patched %d nodes".formatted(patchedNames.size()));
     }
 
     private void runOperation(OperationType type, RequestOptions options, List<Digest> digests) {
         if (options.selection.isEmpty() && digests.isEmpty()) {
-            throw new CommandException(ExitCode.USAGE, "no node is selected; pass NAME... or --rack");
+            throw new CommandException(ExitCode.USAGE, "no node is selected; pass NAME..., --host or --rack");
         }
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
             List<String> names = options.selection.resolveNames(client, node -> isApplicable(type, node));
@@ -138,7 +158,8 @@ public final class NodeCommand {
                     null,
                     options.reason,
                     options.isDryRun,
-                    options.expectedEpoch);
+                    options.expectedEpoch,
+                    options.duration);
             AdminResponse<OperationStatus> response = client.sendRequest(AdminRoute.SUBMIT_OPERATION, request);
             if (options.isDryRun) {
                 output.printResponse(response, NodeCommand::formatPreview);
@@ -155,7 +176,7 @@ public final class NodeCommand {
     }
 
     /**
-     * Decides which nodes of a rack are meant. A node that is named is always sent to the ledger. A removal also
+     * Decides which nodes of a rack or host are meant. A node that is named is always sent to the ledger. A removal also
      * includes a node in a state that only a newer release has, since the operator may stop the whole rack afterwards.
      */
     private static boolean isApplicable(OperationType type, NodeStatus node) {
@@ -169,6 +190,12 @@ public final class NodeCommand {
             case RETIRE -> state != NodeState.RETIRED;
             case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
         };
+    }
+
+    private static String formatBatches(List<List<String>> batches) {
+        return batches.stream()
+                .map(names -> "\n  " + Formats.escapeText(String.join(" ", names)))
+                .collect(Collectors.joining("", "dry run: the ledger would now accept each of these batches", ""));
     }
 
     private static String formatPreview(OperationStatus preview) {

@@ -4,11 +4,14 @@ import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Formats;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,36 +26,40 @@ final class NodeSelection {
             description = "Also every node of this rack to which the command applies.")
     List<String> racks = new ArrayList<>();
 
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Also every node of this host to which the command applies.")
+    List<String> hosts = new ArrayList<>();
+
     boolean isEmpty() {
-        return names.isEmpty() && racks.isEmpty();
+        return names.isEmpty() && racks.isEmpty() && hosts.isEmpty();
     }
 
-    /** Returns the named nodes, and those of the racks for which {@code isApplicable} holds. */
+    /** Returns the named nodes, and those of the racks and hosts for which {@code isApplicable} holds. */
     List<String> resolveNames(AdminClient client, Predicate<NodeStatus> isApplicable) {
-        Set<String> selected = new LinkedHashSet<>(names);
-        List<NodeStatus> nodes = racks.isEmpty() ? List.of() : client.listNodes();
-        for (String rack : racks) {
-            List<NodeStatus> rackNodes =
-                    nodes.stream().filter(node -> node.rack().equals(rack)).toList();
-            if (rackNodes.isEmpty()) {
-                throw new CommandException(
-                        ExitCode.ERROR,
-                        "UNKNOWN_RACK",
-                        "unknown rack '%s', expected one of %s"
-                                .formatted(
-                                        rack,
-                                        nodes.stream()
-                                                .map(NodeStatus::rack)
-                                                .distinct()
-                                                .sorted()
-                                                .toList()));
-            }
-            rackNodes.stream()
-                    .filter(isApplicable)
-                    .map(NodeStatus::name)
-                    .sorted()
-                    .forEach(selected::add);
+        List<NodeStatus> nodes = racks.isEmpty() && hosts.isEmpty() ? List.of() : client.listNodes();
+        Stream<NodeStatus> groupNodes = Stream.concat(
+                racks.stream().flatMap(rack -> selectGroup(nodes, "rack", NodeStatus::rack, rack)),
+                hosts.stream().flatMap(host -> selectGroup(nodes, "host", NodeStatus::host, host)));
+        return Stream.concat(names.stream(), groupNodes.filter(isApplicable).map(NodeStatus::name))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the nodes whose {@code field} is {@code value}, ordered by name, or throws if there is none. */
+    private static Stream<NodeStatus> selectGroup(
+            List<NodeStatus> nodes, String field, Function<NodeStatus, String> getField, String value) {
+        List<String> knownValues =
+                nodes.stream().map(getField).distinct().sorted().toList();
+        if (!knownValues.contains(value)) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "UNKNOWN_" + field.toUpperCase(Locale.ROOT),
+                    "unknown %s '%s', expected one of %s".formatted(field, value, Formats.formatNames(knownValues)));
         }
-        return List.copyOf(selected);
+        return nodes.stream()
+                .filter(node -> getField.apply(node).equals(value))
+                .sorted(Comparator.comparing(NodeStatus::name));
     }
 }

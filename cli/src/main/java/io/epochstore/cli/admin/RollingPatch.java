@@ -38,7 +38,6 @@ final class RollingPatch {
 
     @Option(
             names = "--command",
-            required = true,
             paramLabel = "SCRIPT",
             description =
                     "Run by sh for each host once all its nodes are safe to stop, with EPOCHSTORE_HOST, EPOCHSTORE_RACK and EPOCHSTORE_NODES set.")
@@ -72,14 +71,31 @@ final class RollingPatch {
             description = "Recorded in the history.")
     String reason = "";
 
+    @Option(names = "--dry-run", description = "Run the safety checks and show the batches. Change nothing.")
+    boolean isDryRun;
+
     private int clusterVersion;
+
+    /** Returns the node names of each batch, if the cluster stayed as it is. Throws the refusal of an unsafe batch. */
+    List<List<String>> planBatches(AdminClient client) {
+        List<PatchTarget> remainingTargets = new ArrayList<>(selectTargets(client));
+        Set<String> memberHosts = listMemberHosts(client);
+        List<List<String>> batches = new ArrayList<>();
+        while (!remainingTargets.isEmpty()) {
+            List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
+            List<String> names = PatchTarget.listActiveNames(batch);
+            client.previewOperation(OperationRequest.of(OperationType.MAINTENANCE, names));
+            batches.add(names);
+            remainingTargets.removeAll(batch);
+        }
+        return batches;
+    }
 
     /** Returns the names of the patched nodes. Stops after the first batch in which the command fails. */
     List<String> patchNodes(AdminClient client) {
-        if (batchSize < 1) {
-            throw new CommandException(ExitCode.USAGE, "--batch-size is %d, expected at least 1".formatted(batchSize));
+        if (script.isBlank()) {
+            throw new CommandException(ExitCode.USAGE, "--command is required, except with --dry-run");
         }
-        clusterVersion = VersionCheck.checkClusterVersion(client);
         List<PatchTarget> allTargets = selectTargets(client);
         List<PatchTarget> remainingTargets = new ArrayList<>(allTargets);
         try {
@@ -95,6 +111,10 @@ final class RollingPatch {
 
     /** Checks the whole selection first, so that a mistyped name does not end the patch halfway. */
     private List<PatchTarget> selectTargets(AdminClient client) {
+        if (batchSize < 1) {
+            throw new CommandException(ExitCode.USAGE, "--batch-size is %d, expected at least 1".formatted(batchSize));
+        }
+        clusterVersion = VersionCheck.checkClusterVersion(client);
         Predicate<NodeStatus> isActive = node -> node.state() == NodeState.ACTIVE;
         List<NodeStatus> nodes = client.listNodes();
         List<String> activeNames =
@@ -109,7 +129,7 @@ final class RollingPatch {
     }
 
     private void patchNextBatch(AdminClient client, List<PatchTarget> remainingTargets) {
-        Set<String> memberHosts = isPerNode ? Set.of() : listMemberHosts(client);
+        Set<String> memberHosts = listMemberHosts(client);
         List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
         if (batch.stream().anyMatch(target -> memberHosts.contains(target.name()))) {
             waitForRestart(client, "all ledger members to respond", () -> areAllMembersReady(client));
@@ -261,7 +281,11 @@ final class RollingPatch {
         }
     }
 
-    private static Set<String> listMemberHosts(AdminClient client) {
+    /** Returns the hosts on which the command may stop a ledger member. */
+    private Set<String> listMemberHosts(AdminClient client) {
+        if (isPerNode) {
+            return Set.of();
+        }
         return client.getLedgerStatus().members().stream()
                 .map(member -> URI.create(member.adminUrl()).getHost())
                 .collect(Collectors.toSet());

@@ -7,7 +7,6 @@ import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Table;
 import io.epochstore.core.settings.Setting;
-import io.epochstore.core.settings.Settings;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ public final class SettingsCommand {
     void setSettings(@Parameters(paramLabel = "KEY=VALUE", arity = "1..*") Map<String, String> values) {
         Map<String, String> valuesByKey = new TreeMap<>();
         values.forEach((key, value) -> valuesByKey.put(Setting.parseKey(key).getKey(), value));
-        valuesByKey.forEach(Settings.DEFAULTS::withValue);
+        valuesByKey.forEach((key, value) -> Setting.parseKey(key).checkValue(value));
         output.printResponse(
                 connection.callAdmin(client -> client.sendRequest(AdminRoute.CHANGE_SETTINGS, valuesByKey)),
                 SettingsCommand::formatSettings);

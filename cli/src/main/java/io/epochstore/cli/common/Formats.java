@@ -1,22 +1,14 @@
 package io.epochstore.cli.common;
 
-import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
+import io.epochstore.core.Names;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Quantities and foreign text as a terminal shows them. */
 public final class Formats {
     private static final List<String> BYTE_SUFFIXES = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
-    private static final Pattern CONTROL_CHARACTER =
-            Pattern.compile("[\\p{Cc}\\u2028\\u2029\\u202a-\\u202e\\u2066-\\u2069]");
     private static final int MAX_LISTED_NAMES = 8;
 
     private Formats() {}
@@ -59,7 +51,7 @@ public final class Formats {
 
     /** Escapes control characters, so that a name or reason cannot forge a line or drive the terminal. */
     public static String escapeText(String text) {
-        return CONTROL_CHARACTER
+        return Names.CONTROL_CHARACTER
                 .matcher(text)
                 .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
     }
@@ -67,16 +59,5 @@ public final class Formats {
     /** Like {@link #escapeText}, but keeps the line breaks. */
     public static String escapeLines(String text) {
         return text.lines().map(Formats::escapeText).collect(Collectors.joining("\n"));
-    }
-
-    /** The message of some file exceptions is only the path. */
-    public static String formatIoError(IOException exception) {
-        return switch (exception) {
-            case FileSystemException e when e.getReason() != null -> String.valueOf(e.getMessage());
-            case NoSuchFileException e -> e.getFile() + ": no such file or directory";
-            case AccessDeniedException e -> e.getFile() + ": permission denied";
-            case FileAlreadyExistsException e -> e.getFile() + ": already exists";
-            default -> Objects.requireNonNullElse(exception.getMessage(), exception.toString());
-        };
     }
 }

@@ -4,6 +4,7 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
@@ -109,6 +110,7 @@ public final class LedgerCommand extends ProcessCommand implements Output.Provid
         long writeDirectory(LedgerConfig member) throws IOException {
             Settings settings = Settings.DEFAULTS;
             for (Map.Entry<String, String> value : values.entrySet()) {
+                Setting.parseKey(value.getKey()).checkValue(value.getValue());
                 settings = settings.withValue(value.getKey(), value.getValue());
             }
             LedgerProcess.formatDirectory(member, partitionCount, settings);

@@ -1,7 +1,7 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
-import io.epochstore.cli.common.Formats;
+import io.epochstore.common.ErrorMessages;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.StopCause.Kind;
 import java.io.IOException;
@@ -77,7 +77,7 @@ final class ServerRun {
         } catch (CommandException e) {
             return Optional.of(new StopCause(Kind.PERMANENT_FAILURE, String.valueOf(e.getMessage())));
         } catch (IOException e) {
-            return Optional.of(new StopCause(Kind.FAILURE, Formats.formatIoError(e)));
+            return Optional.of(new StopCause(Kind.FAILURE, ErrorMessages.describeError(e)));
         } catch (IllegalArgumentException | UncheckedIOException e) {
             return Optional.of(new StopCause(Kind.FAILURE, String.valueOf(e.getMessage())));
         } catch (Throwable e) {

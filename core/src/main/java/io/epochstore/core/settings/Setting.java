@@ -56,6 +56,32 @@ public enum Setting {
         }
     }
 
+    /**
+     * Throws {@link IllegalArgumentException} unless an operator may set this to {@code text}. The state machine does not
+     * check the minimum, since it replays the logs of releases that had none.
+     */
+    public void checkValue(String text) {
+        long minValue = switch (this) {
+            case DOWN_TIMEOUT -> unit.parseValue("100ms");
+            case REPAIR_LATENCY_TARGET -> unit.parseValue("100us");
+            case MAJORITY_PROBE_RATE -> 1;
+            default -> 0;
+        };
+        if (parseValue(text) < minValue) {
+            throw new IllegalArgumentException(
+                    "%s is %s, expected at least %s".formatted(getKey(), text.strip(), unit.formatValue(minValue)));
+        }
+    }
+
+    /** Returns the value in the base unit, or throws an {@link IllegalArgumentException} that names the key. */
+    long parseValue(String text) {
+        try {
+            return unit.parseValue(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(getKey() + ": " + e.getMessage(), e);
+        }
+    }
+
     public String getKey() {
         return name().toLowerCase(Locale.ROOT);
     }

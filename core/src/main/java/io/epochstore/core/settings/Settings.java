@@ -17,11 +17,7 @@ public record Settings(NavigableMap<String, Long> overrides) {
     public Settings withValue(String key, String text) {
         Setting setting = Setting.parseKey(key);
         NavigableMap<String, Long> changed = new TreeMap<>(overrides);
-        try {
-            changed.put(setting.getKey(), setting.getUnit().parseValue(text));
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(setting.getKey() + ": " + e.getMessage(), e);
-        }
+        changed.put(setting.getKey(), setting.parseValue(text));
         return new Settings(Collections.unmodifiableNavigableMap(changed));
     }
 }

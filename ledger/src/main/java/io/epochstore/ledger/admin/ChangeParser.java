@@ -8,6 +8,7 @@ import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.admin.api.VersionRequest;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Unit;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
@@ -49,7 +50,8 @@ final class ChangeParser {
                 body.expectedEpoch(),
                 idempotencyKey == null || idempotencyKey.isEmpty()
                         ? null
-                        : checkText("Idempotency-Key", idempotencyKey, MAX_NAME_LENGTH));
+                        : checkText("Idempotency-Key", idempotencyKey, MAX_NAME_LENGTH),
+                body.duration() == null ? 0 : parseDuration(body.duration()));
         return new Change.SubmitOperation(request, body.dryRun());
     }
 
@@ -122,6 +124,19 @@ final class ChangeParser {
         if (exchange.getBody().length > 0 && !exchange.parseJsonBody(Map.class).isEmpty()) {
             throw HttpException.createInvalidRequest("this request takes no body, or an empty object");
         }
+    }
+
+    private static long parseDuration(String text) {
+        long durationNanos;
+        try {
+            durationNanos = Unit.DURATION.parseValue(checkText("duration", text, MAX_NAME_LENGTH));
+        } catch (IllegalArgumentException e) {
+            throw HttpException.createInvalidRequest("'duration': " + e.getMessage());
+        }
+        if (durationNanos == 0) {
+            throw HttpException.createInvalidRequest("'duration' is 0, expected a positive value such as 4h");
+        }
+        return durationNanos;
     }
 
     private static OperationType parseType(@Nullable String text) {

@@ -10,6 +10,7 @@ import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.Reachability;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.MassFailure;
+import io.epochstore.ledger.state.NodeRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -142,10 +143,13 @@ final class FailureDetector {
     private boolean hasMaintenanceExpired(NodeInfo node, NodeTimers timers) {
         boolean isSameRequest = timers.stopRequestEpoch == node.stopRequestEpoch();
         timers.stopRequestEpoch = node.stopRequestEpoch();
-        long timeoutNanos = ledger.getMap().settings().getValue(Setting.MAINTENANCE_TIMEOUT);
+        NodeRecord record = ledger.getState().getNodeRecord(node.id());
+        long timeoutNanos = record.maintenanceDurationNanos() != 0
+                ? record.maintenanceDurationNanos()
+                : ledger.getMap().settings().getValue(Setting.MAINTENANCE_TIMEOUT);
         return timers.maintenance.hasHeldFor(
                         node.state().isMaintenance() && isSameRequest, timeoutNanos, loop.readNanos())
-                && !ledger.getState().getNodeRecord(node.id()).isMaintenanceExpired();
+                && !record.isMaintenanceExpired();
     }
 
     /** The present suspicions of the responsive nodes. */

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.Names;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
@@ -75,6 +76,13 @@ final class Registrar {
             return;
         }
         Endpoint endpoint = request.profile().endpoint();
+        // Not a rule of the state machine, which replays the logs of releases that accepted any name.
+        String nameError = Names.findNodeError(
+                endpoint.name(), request.profile().rack(), request.profile().host());
+        if (nameError != null) {
+            responder.accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, nameError));
+            return;
+        }
         NodeInfo old = ledger.getMap().findNode(endpoint.name());
         if (old == null
                 || old.state() == NodeState.RETIRED

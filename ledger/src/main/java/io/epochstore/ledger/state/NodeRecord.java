@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isFillCancelled whether an operator cancelled the {@code add} or {@code resume} that was moving data to it
  * @param version of its latest process, or null if that ran version 1
  * @param supersededIncarnation its incarnation before its latest registration, or 0
+ * @param maintenanceDurationNanos the duration that its latest maintenance was given, or 0 for {@code maintenance_timeout}
  */
 public record NodeRecord(
         UUID startId,
@@ -21,21 +22,51 @@ public record NodeRecord(
         boolean isMaintenanceExpired,
         boolean isFillCancelled,
         @Since(2) @Nullable ProcessVersion version,
-        @Since(2) long supersededIncarnation) {
-    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0);
+        @Since(2) long supersededIncarnation,
+        @Since(2) long maintenanceDurationNanos) {
+    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0, 0);
 
     NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion, long newSupersededIncarnation) {
         return new NodeRecord(
-                newStartId, movedBytes, isMaintenanceExpired, isFillCancelled, newVersion, newSupersededIncarnation);
+                newStartId,
+                movedBytes,
+                isMaintenanceExpired,
+                isFillCancelled,
+                newVersion,
+                newSupersededIncarnation,
+                maintenanceDurationNanos);
     }
 
     NodeRecord withMovedBytes(MovedBytes newMovedBytes) {
         return new NodeRecord(
-                startId, newMovedBytes, isMaintenanceExpired, isFillCancelled, version, supersededIncarnation);
+                startId,
+                newMovedBytes,
+                isMaintenanceExpired,
+                isFillCancelled,
+                version,
+                supersededIncarnation,
+                maintenanceDurationNanos);
     }
 
     NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
         return new NodeRecord(
-                startId, movedBytes, newIsMaintenanceExpired, newIsFillCancelled, version, supersededIncarnation);
+                startId,
+                movedBytes,
+                newIsMaintenanceExpired,
+                newIsFillCancelled,
+                version,
+                supersededIncarnation,
+                maintenanceDurationNanos);
+    }
+
+    NodeRecord withMaintenanceDuration(long newDurationNanos) {
+        return new NodeRecord(
+                startId,
+                movedBytes,
+                isMaintenanceExpired,
+                isFillCancelled,
+                version,
+                supersededIncarnation,
+                newDurationNanos);
     }
 }

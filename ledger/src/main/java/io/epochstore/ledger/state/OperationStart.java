@@ -83,7 +83,8 @@ final class OperationStart {
         OperationRequest other = operation.request();
         return other.type() == request.type()
                 && new TreeSet<>(other.nodeNames()).equals(new TreeSet<>(request.nodeNames()))
-                && other.digests().equals(request.digests());
+                && other.digests().equals(request.digests())
+                && other.durationNanos() == request.durationNanos();
     }
 
     /** Fills {@link #nodeIds}, or returns why the request does not apply to this state. */
@@ -184,6 +185,10 @@ final class OperationStart {
             if (request.type() != OperationType.MAINTENANCE) {
                 draft.putNodeRecord(nodeId, record.withFlags(false, false));
                 isNewDecision |= record.isFillCancelled();
+            } else if (record.maintenanceDurationNanos() != request.durationNanos()
+                    && (enteringIds.contains(nodeId) || request.durationNanos() != 0)) {
+                draft.putNodeRecord(nodeId, record.withMaintenanceDuration(request.durationNanos()));
+                isNewDecision = true;
             }
             if (request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
                 isNewDecision |= !state.isClaimed(nodeId, other -> other.getType() == OperationType.RETIRE);

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.Names;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Setting;
 import java.util.ArrayList;
@@ -28,6 +29,10 @@ public final class RequestValidation {
             return "digests apply only to declare_loss, not to type="
                     + request.type().getKey();
         }
+        if (request.durationNanos() != 0 && request.type() != OperationType.MAINTENANCE) {
+            return "duration applies only to maintenance, not to type="
+                    + request.type().getKey();
+        }
         if (request.nodeNames().size() > MAX_NODES || request.digests().size() > MAX_DIGESTS) {
             return "the request has %d nodes and %d digests; the limits are %d and %d"
                     .formatted(request.nodeNames().size(), request.digests().size(), MAX_NODES, MAX_DIGESTS);
@@ -43,14 +48,23 @@ public final class RequestValidation {
             return "the request has %d values, and there are %d settings"
                     .formatted(values.size(), Setting.values().length);
         }
-        return findTextError(
+        String textError = findTextError(
                 Stream.concat(values.keySet().stream(), values.values().stream())
                         .toList(),
                 operator,
                 reason);
+        if (textError != null) {
+            return textError;
+        }
+        try {
+            values.forEach((key, value) -> Setting.parseKey(key).checkValue(value));
+            return null;
+        } catch (IllegalArgumentException e) {
+            return e.getMessage();
+        }
     }
 
-    /** Returns which text is too long, or null. */
+    /** Returns which text is too long or malformed, or null. */
     public static @Nullable String findTextError(Collection<String> names, String operator, String reason) {
         if (reason.length() > MAX_REASON_LENGTH) {
             return "reason has %d characters; the limit is %d".formatted(reason.length(), MAX_REASON_LENGTH);
@@ -58,6 +72,6 @@ public final class RequestValidation {
         if (operator.length() > MAX_NAME_LENGTH || names.stream().anyMatch(name -> name.length() > MAX_NAME_LENGTH)) {
             return "a name, key or value has more than %d characters".formatted(MAX_NAME_LENGTH);
         }
-        return null;
+        return Names.findError("operator", operator);
     }
 }

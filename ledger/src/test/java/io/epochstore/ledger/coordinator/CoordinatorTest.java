@@ -22,6 +22,7 @@ import io.epochstore.ledger.state.RejectionCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,15 @@ class CoordinatorTest {
 
         node.setRunning(false);
         assertThat(sendRequest(register)).isInstanceOf(Response.Registered.class);
+    }
+
+    @Test
+    void refusesANodeWhoseNameHasALineBreak() {
+        NodeProfile profile = LedgerFixture.createProfile("node-9\nforged", "rack-0", "host-9", 1);
+
+        assertThat(sendRequest(fixture.createRegister(profile, new UUID(9, 9))))
+                .isEqualTo(new Response.Failure(
+                        ErrorCode.REGISTRATION_REFUSED, "name has the control character U+000A at index 6"));
     }
 
     @Test

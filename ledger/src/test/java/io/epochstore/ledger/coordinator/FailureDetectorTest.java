@@ -2,8 +2,10 @@ package io.epochstore.ledger.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.PartitionRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,6 +189,33 @@ class FailureDetectorTest {
         fixture.runSeconds(15);
         assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
         assertThat(fixture.listCheckCodes()).contains("MAINTENANCE_EXPIRED");
+    }
+
+    @Test
+    void durationReplacesTheMaintenanceTimeoutForOneMaintenance() {
+        fixture.changeSetting("maintenance_timeout", "10s");
+        startMaintenance(Duration.ofSeconds(30));
+        fixture.runSeconds(20);
+        startMaintenance(Duration.ofSeconds(60));
+        startMaintenance(Duration.ZERO);
+
+        fixture.runSeconds(30);
+        assertThat(fixture.listCheckCodes()).doesNotContain("MAINTENANCE_EXPIRED");
+        fixture.runSeconds(15);
+        assertThat(fixture.listCheckCodes()).contains("MAINTENANCE_EXPIRED");
+
+        fixture.runOperation(OperationType.RESUME, "node-1");
+        startMaintenance(Duration.ZERO);
+        fixture.runSeconds(15);
+        assertThat(fixture.listCheckCodes()).contains("MAINTENANCE_EXPIRED");
+    }
+
+    private void startMaintenance(Duration duration) {
+        var request = new OperationRequest(
+                OperationType.MAINTENANCE, List.of("node-1"), List.of(), "alice", "", null, null, duration.toNanos());
+        AdminResult<OperationStatus> result = fixture.awaitResult(
+                callback -> fixture.coordinator.getAdmin().submitOperation(request, false, callback));
+        assertThat(result).isInstanceOf(AdminResult.Success.class);
     }
 
     @Test

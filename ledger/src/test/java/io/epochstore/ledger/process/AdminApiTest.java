@@ -164,6 +164,22 @@ class AdminApiTest {
         record BadRequest(String method, String path, String body, int status, String cause) {}
         List<BadRequest> requests = List.of(
                 new BadRequest("POST", "/v1/operations", "{", 400, "invalid JSON"),
+                new BadRequest("PATCH", "/v1/settings", "{\"down_timeout\": \"0s\"}", 400, "at least 100ms"),
+                new BadRequest("PATCH", "/v1/settings", "{\"majority_probe_rate\": 0}", 400, "at least 1"),
+                new BadRequest(
+                        "POST",
+                        "/v1/operations",
+                        "{\"type\": \"drain\", \"nodes\": [\"a\"], \"operator\": \"a\\nb\"}",
+                        400,
+                        "U+000A"),
+                new BadRequest(
+                        "POST",
+                        "/v1/operations",
+                        "{\"type\": \"drain\", \"nodes\": [\"a\"], \"duration\": \"1h\"}",
+                        400,
+                        "only to maintenance"),
+                new BadRequest(
+                        "POST", "/v1/operations", "{\"type\": \"maintenance\", \"duration\": \"0s\"}", 400, "positive"),
                 new BadRequest(
                         "POST",
                         "/v1/operations",

@@ -1,5 +1,6 @@
 package io.epochstore.node.process;
 
+import io.epochstore.core.Names;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.security.Credentials;
 import java.nio.file.Path;
@@ -41,6 +42,10 @@ public record NodeProcessConfig(
         if (name.isBlank() || rack.isBlank() || host.isBlank()) {
             throw new IllegalArgumentException(
                     "name='%s', rack='%s' and host='%s' must not be blank".formatted(name, rack, host));
+        }
+        String nameError = Names.findNodeError(name, rack, host);
+        if (nameError != null) {
+            throw new IllegalArgumentException(nameError);
         }
         if (ledgerSeeds.isEmpty()) {
             throw new IllegalArgumentException(

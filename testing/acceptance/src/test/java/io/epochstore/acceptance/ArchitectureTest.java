@@ -50,7 +50,7 @@ class ArchitectureTest {
             net,         core
             store,       core
             client,      core net reapi
-            http,        core net
+            http,        core net common
             common,      core
             credentials, core net common
             admin.api,   core

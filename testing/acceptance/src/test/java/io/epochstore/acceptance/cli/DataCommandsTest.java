@@ -179,6 +179,11 @@ class DataCommandsTest {
     void badInputNamesItsCause() {
         FIXTURE.runCli("node", "drain", "node-99").assertFailure(1, "node-99");
         FIXTURE.runCli("node", "drain", "--rack", "rack-99").assertFailure(1, "unknown rack 'rack-99'");
+        FIXTURE.runCli("node", "drain", "--host", "host-99").assertFailure(1, "unknown host 'host-99'");
+        FIXTURE.runCli("node", "patch").assertFailure(2, "--command is required");
+        FIXTURE.runCli("settings", "set", "down_timeout=0s").assertFailure(2, "at least 100ms");
+        FIXTURE.runCli("server", "--config=cluster/config/node-1.conf", "--rack=a\nb")
+                .assertFailure(2, "rack has the control character U+000A");
         FIXTURE.runCli("node", "drain").assertFailure(2, "no node is selected");
         FIXTURE.runCli("cluster", "restart", "node-99").assertFailure(1, "unknown process 'node-99'");
         FIXTURE.runCli("operation", "wait", "999").assertFailure(1, "999");

@@ -46,6 +46,12 @@ class HostPatchTest {
                         () -> listHostNodes().size() == 2);
         fixture.runCli("node", "add", "--all-pending").assertSuccess();
 
+        assertThat(fixture.runCli("node", "patch", "--host=store-9", "--dry-run", "--command=touch runs")
+                        .assertSuccess()
+                        .stdout())
+                .endsWith("batches\n  disk-a disk-b\n");
+        assertThat(directory.resolve("runs")).doesNotExist();
+
         Process patch = startCli(
                 "patch.log", "node", "patch", "disk-a", "--command=echo $EPOCHSTORE_HOST $EPOCHSTORE_NODES >>runs");
         Polling.waitUntil(
@@ -69,6 +75,16 @@ class HostPatchTest {
                         "--no-restart",
                         "--command=test \"$EPOCHSTORE_NODES\" = disk-a")
                 .assertSuccess();
+
+        fixture.runCli("node", "maintenance", "--host=store-9", "--duration=1s").assertSuccess();
+        assertThat(listHostNodes()).allMatch(node -> node.state() == NodeState.MAINTENANCE);
+        Polling.waitUntil(
+                "the maintenance to expire",
+                ClusterFixture.TIMEOUT,
+                () -> fixture.runCli("status").stdout().contains("MAINTENANCE_EXPIRED"));
+
+        fixture.getCluster().killProcess("node-2");
+        fixture.runCli("node", "patch", "node-1", "--dry-run").assertFailure(3, "unsafe");
     }
 
     private Process startCli(String logFileName, Object... arguments) throws IOException {
