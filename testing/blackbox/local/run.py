@@ -70,8 +70,9 @@ def _inject_faults(injector, faults, load):
 
 def _expect_full_recovery(injector):
     def is_healthy():
-        """The free space of the machine's file system is not under test."""
-        return all(check["code"] == "NODE_NEARLY_FULL" for check in injector.get_fresh("/v1/cluster")["checks"])
+        """The machine's free space is not under test, and the random operators may retire a whole rack."""
+        codes = {check["code"] for check in injector.get_fresh("/v1/cluster")["checks"]}
+        return codes <= {"NODE_NEARLY_FULL", "SHARED_RACK"}
 
     def are_misses_answered():
         clients = injector.list_ready_clients() * ABSENT_BLOB_COUNT

@@ -366,7 +366,14 @@ public final class HttpExchange {
 
     private byte[] prepareHead(HttpResponseStatus status, long length) {
         isResponseStarted = true;
-        setHeader(HttpHeaderNames.CONTENT_LENGTH, Long.toString(length));
+        if (!status.equals(HttpResponseStatus.NO_CONTENT)) {
+            setHeader(HttpHeaderNames.CONTENT_LENGTH, Long.toString(length));
+        }
+        boolean isRead = getMethod().equals(HttpMethod.GET) || getMethod().equals(HttpMethod.HEAD);
+        if (isRead && !responseHead.hasHeader(HttpHeaderNames.CACHE_CONTROL.toString())) {
+            // A proxy may otherwise choose a lifetime itself (RFC 9111, section 4.2.2), and serve an old status.
+            setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        }
         connection.prepareResponse(this, status);
         return responseHead.encodeHead(status);
     }

@@ -14,6 +14,28 @@ import org.jspecify.annotations.Nullable;
 record RequestTarget(@Nullable String authority, String path) {
     private static final Pattern ABSOLUTE_FORM = Pattern.compile("https?://([^/@]+)(/.*)?", Pattern.CASE_INSENSITIVE);
 
+    private static final String AUTHORITY_SYMBOLS = "-._~%!$&'()*+,;=:[]";
+
+    /** Whether {@code text} has the origin, absolute or asterisk form. */
+    static boolean isValid(String text) {
+        if (text.startsWith("/") || text.equals("*")) {
+            return true;
+        }
+        String authority = parseTarget(text).authority();
+        return authority != null && isAuthority(authority);
+    }
+
+    /** Whether {@code text} has only the characters of a host and port, and so can be part of a URL in a response. */
+    static boolean isAuthority(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character > '~' || (!Character.isLetterOrDigit(character) && AUTHORITY_SYMBOLS.indexOf(character) < 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     static RequestTarget parseTarget(String text) {
         int queryIndex = text.indexOf('?');
         String location = queryIndex < 0 ? text : text.substring(0, queryIndex);

@@ -27,10 +27,26 @@ final class RequestValidator {
         if (request.decoderResult().isFailure()) {
             return describeDecoderFailure(request.decoderResult().cause());
         }
-        List<String> hosts = request.headers().getAll(HttpHeaderNames.HOST);
-        if (hosts.size() > 1) {
-            return createRefusal("Host", String.join(", ", hosts), "one value");
+        HttpException refusal = findTargetRefusal(request);
+        return refusal == null ? findBodyRefusal(request) : refusal;
+    }
+
+    /** Unlike RFC 9112, accepts a request without {@code Host}: there are no virtual hosts, and health checkers omit it. */
+    private static @Nullable HttpException findTargetRefusal(HttpRequest request) {
+        if (request.protocolVersion().majorVersion() != 1) {
+            return new HttpException(
+                    HttpResponseStatus.HTTP_VERSION_NOT_SUPPORTED,
+                    "INVALID_REQUEST",
+                    "%s is not supported, expected HTTP/1.1".formatted(request.protocolVersion()));
         }
+        if (!RequestTarget.isValid(request.uri())) {
+            return createRefusal("the request target", request.uri(), "a path, or a URL without a user name");
+        }
+        String host = findJoinedValues(request.headers(), HttpHeaderNames.HOST);
+        return host == null || RequestTarget.isAuthority(host) ? null : createRefusal("Host", host, "one HOST[:PORT]");
+    }
+
+    private static @Nullable HttpException findBodyRefusal(HttpRequest request) {
         String transferCodings = findJoinedValues(request.headers(), HttpHeaderNames.TRANSFER_ENCODING);
         if (transferCodings != null && !request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
             return createRefusal("Transfer-Encoding", transferCodings, "Content-Length or HTTP/1.1");
@@ -75,8 +91,8 @@ final class RequestValidator {
                 .allMatch(coding -> coding.isEmpty() || coding.equalsIgnoreCase("identity"));
     }
 
-    private static HttpException createRefusal(String headerName, String value, String expected) {
+    private static HttpException createRefusal(String partName, String value, String expected) {
         return HttpException.createInvalidRequest(
-                "%s '%.80s' is not supported, expected %s".formatted(headerName, value, expected));
+                "%s '%.80s' is not supported, expected %s".formatted(partName, value, expected));
     }
 }

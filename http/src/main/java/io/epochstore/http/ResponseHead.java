@@ -17,13 +17,16 @@ final class ResponseHead {
         if (value.indexOf('\r') >= 0 || value.indexOf('\n') >= 0 || value.indexOf('\0') >= 0) {
             throw new IllegalArgumentException("the value of the header %s contains CR, LF or NUL".formatted(name));
         }
-        for (int index = 0; index < headers.size(); index++) {
-            if (headers.get(index).name.equalsIgnoreCase(name)) {
-                headers.set(index, new Header(name, value));
-                return;
-            }
+        int index = findIndex(name);
+        if (index < 0) {
+            headers.add(new Header(name, value));
+        } else {
+            headers.set(index, new Header(name, value));
         }
-        headers.add(new Header(name, value));
+    }
+
+    boolean hasHeader(String name) {
+        return findIndex(name) >= 0;
     }
 
     byte[] encodeHead(HttpResponseStatus status) {
@@ -33,5 +36,14 @@ final class ResponseHead {
             text.append("\r\n").append(header.name).append(": ").append(header.value);
         }
         return text.append("\r\n\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    private int findIndex(String name) {
+        for (int index = 0; index < headers.size(); index++) {
+            if (headers.get(index).name.equalsIgnoreCase(name)) {
+                return index;
+            }
+        }
+        return -1;
     }
 }

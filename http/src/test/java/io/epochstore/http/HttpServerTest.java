@@ -2,6 +2,7 @@ package io.epochstore.http;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -185,6 +186,12 @@ class HttpServerTest {
             strings = {
                 "not a request\n\n",
                 "GET /echo/a HTTP/1.1\nHost: a\nHost: b\n\n",
+                "GET /echo/a HTTP/1.1\nHost: a/b\n\n",
+                "GET echo/a HTTP/1.1\n\n",
+                "GET http://user@store.test/echo/a HTTP/1.1\n\n",
+                "CONNECT store.test:80 HTTP/1.1\n\n",
+                "GET /echo/a HTTP/1.1\nName : value\n\n",
+                "POST /json HTTP/1.1\nContent-Length: 2\nTransfer-Encoding: chunked\n\n" + CHUNKED_JSON,
                 "POST /json HTTP/1.1\nContent-Length: -5\n\n",
                 "POST /json HTTP/1.1\nContent-Length: 1\nContent-Length: 2\n\n",
                 "POST /json HTTP/1.1\nTransfer-Encoding: chunked\n\nzz\n",
@@ -195,6 +202,27 @@ class HttpServerTest {
         RawConnection connection = connect().sendText(request).shutDownOutput();
         assertThat(connection.readReply().status()).isEqualTo(400);
         assertThat(connection.readUntilClosed()).isEmpty();
+    }
+
+    @Test
+    void refusesThePrefaceOfHttp2AndCloses() throws IOException {
+        RawConnection connection = connect().sendText("PRI * HTTP/2.0\n\nSM\n\n").shutDownOutput();
+        assertThat(connection.readReply().status()).isEqualTo(505);
+        assertThat(connection.readUntilClosed()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store.test", "store_1.test:7410", "[::1]:7410", ""})
+    void acceptsEachFormOfHost(String host) throws IOException {
+        assertThat(connect().sendText("GET /echo/a HTTP/1.1\nHost: " + host + "\n\n").readReply().status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void forbidsCachingByDefaultAndOmitsTheLengthOf204() throws Exception {
+        RawConnection connection = connect().sendText("GET /hold HTTP/1.1\n\n");
+        heldExchanges.take().sendEmpty(NO_CONTENT);
+        assertThat(connection.readHead().headers()).containsEntry("cache-control", "no-store").doesNotContainKey("content-length");
     }
 
     @Test

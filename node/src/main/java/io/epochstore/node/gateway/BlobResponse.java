@@ -124,8 +124,10 @@ final class BlobResponse implements Download.Listener {
     private void endResponse() {
         if (hasContent) {
             exchange.endResponse();
-        } else if (range == null) {
-            exchange.sendEmpty(prepareHead());
+        } else if (range == null || range.start() < 0) {
+            // A suffix of the empty blob is satisfiable (RFC 9110, section 14.1.1), but Content-Range cannot express it.
+            setContentHeaders();
+            exchange.sendEmpty(HttpResponseStatus.OK);
         } else {
             exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + blobSize)
                     .sendError(

@@ -2,12 +2,14 @@ package io.epochstore.node.gateway;
 
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reconstructs the URL by which a client reached this node, which may be that of a reverse proxy. */
 final class PublicUrls {
+    private static final List<String> SCHEMES = List.of("http", "https");
     private static final Pattern PREFIX_SYNTAX = Pattern.compile("((?:/[\\w.~%!$&'()*+;=:@-]++)*+)/?");
 
     private PublicUrls() {}
@@ -19,7 +21,8 @@ final class PublicUrls {
         if (authority == null) {
             throw HttpException.createInvalidRequest("the Host header is missing");
         }
-        String scheme = "https".equalsIgnoreCase(findFirstValue(exchange, "x-forwarded-proto")) ? "https" : ownScheme;
+        String forwardedScheme = findFirstValue(exchange, "x-forwarded-proto");
+        String scheme = SCHEMES.stream().filter(name -> name.equalsIgnoreCase(forwardedScheme)).findAny().orElse(ownScheme);
         return scheme + "://" + authority + getPathPrefix(exchange);
     }
 

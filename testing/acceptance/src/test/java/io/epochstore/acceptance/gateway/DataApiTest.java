@@ -112,6 +112,9 @@ class DataApiTest {
             assertError(response, 416, "RANGE_NOT_SATISFIABLE");
             assertThat(response.headers().firstValue("Content-Range")).hasValue("bytes */100");
         }
+        Digest emptyDigest = writer.putBlob(new byte[0]);
+        assertError(getRange(emptyDigest, "0-"), 416, "RANGE_NOT_SATISFIABLE");
+        assertThat(getRange(emptyDigest, "-5").statusCode()).isEqualTo(200);
         for (String range : List.of("5-1", "a-b", "0-1,5-6")) {
             assertThat(getRange(digest, range).body()).isEqualTo(content);
         }
