@@ -11,6 +11,8 @@ public final class Dashboard {
     private static final List<String> FILE_NAMES = List.of(
             "actions.js",
             "api.js",
+            "controls.js",
+            "dialog.js",
             "dom.js",
             "format.js",
             "history.js",
@@ -21,7 +23,8 @@ public final class Dashboard {
             "overview.js",
             "page.css",
             "panels.css",
-            "plots.js");
+            "plots.js",
+            "statuses.js");
 
     private Dashboard() {}
 

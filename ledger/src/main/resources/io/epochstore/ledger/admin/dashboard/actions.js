@@ -1,14 +1,21 @@
 // The actions on the selected nodes. Each is previewed with a dry run, and takes effect only when it is confirmed.
 
 import { cancelOperation, createIdempotencyKey, previewOperation, submitOperation } from './api.js';
-import { addDataListener, createElement, getElement, renderInto } from './dom.js';
-import { formatBytes, formatConstant, formatCount, formatNames } from './format.js';
-import { createBlockers } from './operations.js';
+import { createChangeButton } from './controls.js';
+import { openPrompt, showError, showResult, takeReason } from './dialog.js';
+import { addDataListener, createElement, renderInto } from './dom.js';
+import { formatBytes, formatConstant, formatCount, formatInteger } from './format.js';
+
+/** With more nodes or blobs than this, the dialog's title counts them and its text lists them. */
+const MAX_TITLE_NAMES = 3;
 
 const ACTIONS = {
   add: {
     description: 'Admits the nodes, and moves their share of the data to them.',
-    isApplicable: (node) => node.state === 'PENDING',
+    // An add also continues a cancelled one. But the selection of a whole rack means its new nodes.
+    isApplicable: (node) => node.state === 'PENDING'
+      || (node.state === 'ACTIVE' && node.partition_count < node.target_partition_count
+        && selectedNodes.every(({ state }) => state !== 'PENDING')),
   },
   maintenance: {
     description: 'Substitutes take new writes, and stored data stays. Stop the nodes only once they are safe to stop.',
@@ -28,7 +35,7 @@ const ACTIONS = {
     isIrreversible: true,
   },
   declare_loss: {
-    description: 'Accepts that these nodes\' data is gone. Blobs that only they held will read as not found.',
+    description: 'Accepts that this data is gone. A blob with no other copy will read as not found.',
     // A node that is up may have lost its disk. But the selection of a whole rack means its silent nodes.
     isApplicable: (node) => node.state !== 'RETIRED' && node.state !== 'PENDING'
       && (node.health !== 'UP' || selectedNodes.every(({ health }) => health === 'UP')),
@@ -36,43 +43,55 @@ const ACTIONS = {
   },
 };
 
+/** Each has `isHidden` if a filter hides it. */
 let selectedNodes = [];
 
-/**
- * What the dialog is showing, as `{submit}`, or null. A response that belongs to an earlier one is ignored. `submit`
- * resolves to whether the request was accepted.
- */
-let currentPrompt = null;
-
 export function addActionListeners() {
-  addDataListener('click', 'action', promptForOperation);
+  addDataListener('click', 'action', promptForSelection);
+  addDataListener('click', 'request', (requestJson) => promptForOperation(JSON.parse(requestJson), []));
   addDataListener('click', 'cancel', (id, event) => promptForCancellation(id, event.target.dataset.title));
-  getElement('action-close').addEventListener('click', () => getElement('action-dialog').close());
-  getElement('action-form').addEventListener('submit', confirmPrompt);
 }
 
 export function renderActionBar(nodes) {
   selectedNodes = nodes;
+  const hiddenCount = nodes.filter((node) => node.isHidden).length;
   renderInto('action-bar', nodes.length > 0 && [
-    createElement('strong', {}, `${formatCount(nodes.length, 'node')} selected`),
-    Object.entries(ACTIONS).map(([type, action]) => createElement('button',
-      { 'data-action': type, title: action.description, disabled: !nodes.some(action.isApplicable) },
-      `${formatConstant(type)}…`)),
+    createElement('p', {}, createElement('strong', {}, `${formatCount(nodes.length, 'node')} selected`),
+      hiddenCount > 0 && createElement('strong', { class: 'warning' }, `, ${formatInteger(hiddenCount)} hidden by the filter`)),
+    Object.entries(ACTIONS).map(([type, action]) => createChangeButton(
+      { 'data-action': type, title: action.description, disabled: !nodes.some(action.isApplicable) }, formatConstant(type))),
     createElement('button', { 'data-select': '[]' }, 'Clear'),
   ]);
 }
 
-async function promptForOperation(type) {
-  const { description, isApplicable, isIrreversible = false } = ACTIONS[type];
-  const names = selectedNodes.filter(isApplicable).map((node) => node.name);
-  const request = { type, nodes: names };
+function promptForSelection(type) {
+  const { true: nodes = [], false: skippedNodes = [] } = Object.groupBy(selectedNodes, ACTIONS[type].isApplicable);
+  const listNames = (someNodes) => someNodes.map((node) => node.name);
+  const createNote = (className, label, someNodes) => someNodes.length > 0
+    && createElement('p', { class: className }, `${label}: ${listNames(someNodes).join(', ')}`);
+  promptForOperation({ type, nodes: listNames(nodes), digests: [] }, [
+    createNote('warning', 'Included, although the filter hides them', nodes.filter((node) => node.isHidden)),
+    createNote('muted', 'Left out, since this does not apply to them', skippedNodes),
+  ]);
+}
+
+async function promptForOperation(request, notes) {
+  const { type } = request;
+  const { description, isIrreversible = false } = ACTIONS[type];
+  const names = [...request.nodes, ...request.digests];
+  const countText = formatCount(names.length, request.nodes.length > 0 ? 'node' : 'blob');
+  const hasNamesInTitle = request.digests.length === 0 && names.length <= MAX_TITLE_NAMES;
   const idempotencyKey = createIdempotencyKey();
   let shownPreview = null;
   let isSubmitted = false;
   const prompt = openPrompt({
-    title: `${formatConstant(type)} ${formatNames(names, isIrreversible ? Infinity : 12)}`,
-    description: isIrreversible ? `${description} This cannot be undone.` : description,
-    confirmLabel: `${formatConstant(type)}: ${formatCount(names.length, 'node')}`,
+    title: `${formatConstant(type)} ${hasNamesInTitle ? names.join(', ') : countText}`,
+    paragraphs: [
+      !hasNamesInTitle && createElement('p', {}, names.join(', ')),
+      notes,
+      createElement('p', { class: 'muted' }, description, isIrreversible && ' This cannot be undone.'),
+    ],
+    confirmLabel: `${formatConstant(type)}: ${countText}`,
     isIrreversible,
     hasReason: true,
     submit: async () => {
@@ -86,10 +105,7 @@ async function promptForOperation(type) {
         }
       }
       isSubmitted = true;
-      // A retry must repeat the request exactly, so the reason is read once.
-      request.reason ??= getElement('reason').value;
-      getElement('reason').disabled = true;
-      await submitOperation(request, idempotencyKey);
+      await submitOperation({ ...request, reason: takeReason() }, idempotencyKey);
       document.dispatchEvent(new Event('operation-accepted'));
       return true;
     },
@@ -109,7 +125,7 @@ async function promptForOperation(type) {
 function promptForCancellation(id, title) {
   openPrompt({
     title: `Cancel operation #${id}`,
-    description: title,
+    paragraphs: createElement('p', { class: 'muted' }, title),
     confirmLabel: 'Cancel the operation',
     isIrreversible: false,
     hasReason: false,
@@ -120,56 +136,8 @@ function promptForCancellation(id, title) {
 function describePreview(preview) {
   // The nodes of an add have no partitions yet.
   const partitions = formatCount(preview.type === 'add' ? preview.partitions_left : preview.affected_partitions, 'partition');
+  if (preview.digests.length > 0) return 'Dry run: accepted. No node has an intact copy of these blobs.';
   return preview.type === 'declare_loss'
     ? `Dry run: accepted. ${partitions} may lose blobs.`
     : `Dry run: accepted. It affects ${partitions} and moves about ${formatBytes(preview.bytes_left)}.`;
-}
-
-function openPrompt({ title, description, confirmLabel, isIrreversible, hasReason, submit }) {
-  getElement('action-form').reset();
-  renderInto('action-title', title);
-  renderInto('action-description', description);
-  renderInto('action-confirm', confirmLabel);
-  renderInto('action-result');
-  getElement('action-confirm').disabled = false;
-  getElement('action-confirm').classList.toggle('destructive', isIrreversible);
-  getElement('reason').disabled = false;
-  getElement('reason-label').hidden = !hasReason;
-  getElement('action-dialog').showModal();
-  currentPrompt = { submit };
-  return currentPrompt;
-}
-
-async function confirmPrompt(event) {
-  event.preventDefault();
-  const prompt = currentPrompt;
-  showResult(prompt, false, 'muted', 'Submitting…');
-  try {
-    if (await prompt.submit() && prompt === currentPrompt) getElement('action-dialog').close();
-    else reopenPrompt(prompt);
-  } catch (error) {
-    reopenPrompt(prompt);
-    showError(prompt, error, error.isOutcomeUnknown);
-  }
-}
-
-/** The user may have closed the dialog during a submission, and must still see that it did not take effect. */
-function reopenPrompt(prompt) {
-  if (prompt === currentPrompt) getElement('action-dialog').showModal();
-}
-
-function showError(prompt, error, canRetry) {
-  if (error.body.code === 'UNSAFE') {
-    showResult(prompt, false, 'critical', 'Refused as unsafe. Nothing has changed.', error.body.blockers);
-  } else if (canRetry) {
-    showResult(prompt, true, 'warning', `The outcome is unknown: ${error.message}. Confirming again is safe.`);
-  } else {
-    showResult(prompt, false, 'critical', `Not accepted: ${error.message}.`);
-  }
-}
-
-function showResult(prompt, canConfirm, className, message, blockers = []) {
-  if (prompt !== currentPrompt) return;
-  getElement('action-confirm').disabled = !canConfirm;
-  renderInto('action-result', createElement('p', { class: `result ${className}` }, message), createBlockers(blockers));
 }

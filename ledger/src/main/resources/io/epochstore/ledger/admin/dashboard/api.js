@@ -2,6 +2,9 @@
 
 const REQUEST_TIMEOUT_MILLIS = 20_000;
 
+/** A proxy may serve several clusters from one origin, and each has its own tokens. */
+const SESSION_KEY = `session ${location.pathname}`;
+
 /** A failed request. `status` is 0 if there was no response. */
 export class ApiError extends Error {
   constructor(status, body) {
@@ -17,16 +20,21 @@ export class ApiError extends Error {
 }
 
 export function hasSession() {
-  return sessionStorage.getItem('token') !== null;
+  return readSession() !== null;
 }
 
-export function startSession(token, operator) {
-  sessionStorage.setItem('token', token);
-  sessionStorage.setItem('operator', operator);
+export function isReadOnly() {
+  return readSession()?.role !== 'admin';
+}
+
+/** Rejects with an `ApiError` unless the token can read the admin API. */
+export async function startSession(token, operator) {
+  const { role } = await sendRequest('GET', '/v1/token', null, { Authorization: `Bearer ${token}` });
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ token, operator, role }));
 }
 
 export function endSession() {
-  sessionStorage.clear();
+  sessionStorage.removeItem(SESSION_KEY);
 }
 
 export function getDocument(path) {
@@ -50,24 +58,35 @@ export function createIdempotencyKey() {
   return `dashboard-${crypto.getRandomValues(new BigUint64Array(2)).join('-')}`;
 }
 
+function readSession() {
+  return JSON.parse(sessionStorage.getItem(SESSION_KEY));
+}
+
+function createSessionHeaders() {
+  const session = readSession();
+  return session && {
+    Authorization: `Bearer ${session.token}`,
+    'Epochstore-Operator': `UTF-8''${encodeURIComponent(session.operator)}`,
+  };
+}
+
+/** The URL is relative to the page, which a reverse proxy may serve under a path prefix. */
 async function sendRequest(method, path, requestBody, headers = {}) {
   let response;
   let responseBody;
   try {
-    response = await fetch(path, {
+    response = await fetch(`.${path}`, {
       method,
       body: requestBody && JSON.stringify(requestBody),
       cache: 'no-store',
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-      headers: {
-        Authorization: `Bearer ${sessionStorage.getItem('token')}`,
-        'Epochstore-Operator': sessionStorage.getItem('operator'),
-        ...headers,
-      },
+      headers: { ...createSessionHeaders(), ...headers },
     });
     responseBody = await response.json();
   } catch (error) {
-    throw new ApiError(0, { message: `${location.host} does not answer (${error.message})` });
+    // An error that is not JSON comes from a proxy.
+    const cause = response?.ok === false ? `HTTP status ${response.status}` : error.message;
+    throw new ApiError(0, { message: `${location.host} does not answer (${cause})` });
   }
   if (!response.ok) throw new ApiError(response.status, responseBody);
   return responseBody;

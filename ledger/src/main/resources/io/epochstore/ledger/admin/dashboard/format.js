@@ -1,7 +1,6 @@
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
 const SHORT_NUMBER = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
 const ROUNDED_NUMBER = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
-const MAX_LISTED_NAMES = 6;
 
 /** Replaces a figure that the ledger has not confirmed in the last few seconds. */
 export const UNKNOWN = 'Unknown';
@@ -47,7 +46,7 @@ export function formatTime(time) {
   return date.toDateString() === new Date().toDateString() ? timeOfDay : `${day} ${timeOfDay}`;
 }
 
-export function formatNames(names, maxCount = MAX_LISTED_NAMES) {
+export function formatNames(names, maxCount) {
   const listedNames = names.slice(0, maxCount).join(', ');
   return names.length > maxCount ? `${listedNames} and ${formatInteger(names.length - maxCount)} more` : listedNames;
 }

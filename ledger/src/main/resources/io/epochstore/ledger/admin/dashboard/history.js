@@ -1,8 +1,9 @@
 // The epoch history, newest first, one page at a time.
 
 import { getDocument } from './api.js';
+import { createNameList } from './controls.js';
 import { addDataListener, createElement, getElement, renderInto } from './dom.js';
-import { formatConstant, formatInteger, formatNames, formatTime } from './format.js';
+import { formatConstant, formatInteger, formatTime } from './format.js';
 
 const PAGE_SIZE = 500;
 
@@ -61,10 +62,10 @@ function renderEntries() {
 }
 
 function createEntryRow({ epoch, time, type, nodes, operator, reason }) {
-  return createRow('td',
-    [formatInteger(epoch), formatTime(time), formatConstant(type), formatNames(nodes, 2), operator, reason]);
+  const nodeList = createNameList(`epoch ${epoch}`, nodes, 2);
+  return createRow('td', [formatInteger(epoch), formatTime(time), formatConstant(type), nodeList, operator, reason]);
 }
 
-function createRow(cellTag, texts) {
-  return createElement('tr', {}, texts.map((text) => createElement(cellTag, {}, text)));
+function createRow(cellTag, contents) {
+  return createElement('tr', {}, contents.map((content) => createElement(cellTag, {}, content)));
 }

@@ -1,7 +1,9 @@
 // Signs in, polls the admin API and passes each snapshot to the panels.
 
 import { addActionListeners } from './actions.js';
-import { ApiError, endSession, getDocument, hasSession, startSession } from './api.js';
+import { ApiError, endSession, getDocument, hasSession, isReadOnly, startSession } from './api.js';
+import { addControlListeners } from './controls.js';
+import { addDialogListeners } from './dialog.js';
 import { getElement, renderInto } from './dom.js';
 import { formatTime } from './format.js';
 import { addHistoryListeners, refreshHistory } from './history.js';
@@ -46,6 +48,7 @@ const sources = [
 let lastConfirmedTime = null;
 
 async function pollSource(source) {
+  source.isPolled = hasSession(); // A double click on "Sign in" must not start a second loop.
   while (hasSession()) {
     let intervalMillis = POLL_INTERVAL_MILLIS;
     // An answer may describe any moment since its request, so its age counts from there.
@@ -102,15 +105,12 @@ function showBanner(problem) {
   document.body.classList.toggle('stale', clusterSource.isCurrent === false);
 }
 
-/** Checks the token first, so that a wrong one is reported in the form. */
 async function signIn(event) {
   event.preventDefault();
-  startSession(getElement('token').value.trim(), getElement('operator').value.trim() || 'dashboard');
   try {
-    await getDocument('/v1/cluster');
+    await startSession(getElement('token').value.trim(), getElement('operator').value.trim() || 'dashboard');
     getElement('token').value = '';
   } catch (error) {
-    endSession();
     getElement('sign-in-error').textContent = error.message;
   }
   showPage();
@@ -125,14 +125,17 @@ function signOut() {
 function showPage() {
   getElement('sign-in').hidden = hasSession();
   getElement('sign-out').hidden = !hasSession();
+  getElement('read-only').hidden = !hasSession() || !isReadOnly();
   document.querySelector('main').hidden = !hasSession();
   if (!hasSession()) getElement('token').focus();
-  sources.forEach(pollSource);
+  sources.filter(({ isPolled }) => !isPolled).forEach(pollSource);
 }
 
 getElement('sign-in').addEventListener('submit', signIn);
 getElement('sign-out').addEventListener('click', signOut);
 addActionListeners();
+addControlListeners();
+addDialogListeners();
 addHistoryListeners();
 addNodeListeners();
 addPlotListeners();

@@ -1,34 +1,20 @@
 // The nodes by rack, their details, and the selection that the actions apply to.
 
 import { renderActionBar } from './actions.js';
+import { createNameList } from './controls.js';
 import { addDataListener, createBar, createElement, getElement, renderInto } from './dom.js';
 import {
   compareNames, formatBytes, formatConstant, formatCount, formatInteger, formatMicros, formatNames, formatSeconds,
   formatShortNumber, UNKNOWN,
 } from './format.js';
+import { STATUSES } from './statuses.js';
 
 /** Above this many visible nodes, each is a small square without its name. */
 const MAX_LABELED_NODES = 48;
 
-/** A node has the first status that matches. The symbols make the statuses distinct without color. */
-const STATUSES = [
-  { key: 'retired', symbol: '–', isMatch: (node) => node.state === 'RETIRED' },
-  { key: 'unknown', symbol: '·', isMatch: (node) => !node.isCurrent },
-  { key: 'failed', symbol: '×', isMatch: (node) => node.health === 'FAILED' },
-  { key: 'maintenance', symbol: 'M', isMatch: (node) => node.state.endsWith('MAINTENANCE') },
-  { key: 'down', symbol: '!', isMatch: (node) => node.health === 'DOWN' },
-  { key: 'unreachable', symbol: 'U', isMatch: (node) => !node.reachable },
-  { key: 'suspected', symbol: '?', isMatch: (node) => node.suspected },
-  { key: 'disk_fault', symbol: 'D', isMatch: (node) => !node.disk_healthy && node.heartbeat_age_millis !== null },
-  { key: 'draining', symbol: '↓', isMatch: (node) => node.state === 'DRAINING' },
-  { key: 'drained', symbol: '○', isMatch: (node) => node.state === 'DRAINED' },
-  { key: 'pending', symbol: '+', isMatch: (node) => node.state === 'PENDING' },
-  { key: 'full', symbol: 'F', isMatch: (node) => node.full },
-  { key: 'active', symbol: '', isMatch: () => true },
-];
-
 const selectedNames = new Set();
 let nodes = [];
+let knownNames = new Set();
 let statusFilter = null;
 let inspectedName = null;
 
@@ -37,8 +23,10 @@ export function addNodeListeners() {
   addDataListener('click', 'rack', (rack) =>
     toggleSelection(listVisibleNodes().filter((node) => node.rack === rack).map((node) => node.name)));
   addDataListener('click', 'select', (namesJson) => {
+    const names = JSON.parse(namesJson);
+    if (names.length > 0) clearFilters();
     selectedNames.clear();
-    toggleSelection(JSON.parse(namesJson));
+    toggleSelection(names);
   });
   addDataListener('click', 'status', (key) => {
     statusFilter = statusFilter === key ? null : key;
@@ -58,7 +46,21 @@ export function renderNodes(body, isCurrent) {
     .map((node) => ({ ...node, isCurrent }))
     .map((node) => ({ ...node, status: STATUSES.find((status) => status.isMatch(node)) }))
     .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
+  knownNames = new Set(nodes.map((node) => node.name));
   renderPanel();
+}
+
+/** Returns a button that selects the storage nodes among `names`, which may also name ledger members and machines. */
+export function createSelectButton(names) {
+  const nodeNames = names.filter((name) => knownNames.has(name));
+  return nodeNames.length > 0 && createElement('button',
+    { 'data-select': JSON.stringify(nodeNames), title: formatNames(nodeNames, 30) },
+    `Select ${formatCount(nodeNames.length, 'node')}`);
+}
+
+function clearFilters() {
+  statusFilter = null;
+  getElement('search').value = '';
 }
 
 function toggleSelection(names) {
@@ -90,7 +92,9 @@ function renderPanel() {
       nodes.length === 0 ? 'No node has registered. Start one with `epochstore server`.' : 'No node matches.'));
   renderInto('legend', STATUSES.toReversed().map(createLegendEntry));
   renderDetails();
-  renderActionBar(nodes.filter((node) => selectedNames.has(node.name)));
+  const visibleSet = new Set(visibleNodes);
+  renderActionBar(nodes.filter((node) => selectedNames.has(node.name))
+    .map((node) => ({ ...node, isHidden: !visibleSet.has(node) })));
 }
 
 function createLegendEntry(status) {
@@ -146,7 +150,7 @@ function describeNode(node) {
   return {
     State: `${formatConstant(node.state)}, ${node.health.toLowerCase()}`,
     'Safe to stop': node.safe_to_stop ? 'Yes' : 'No',
-    'Suspected by': formatNames(node.suspected_by),
+    'Suspected by': createNameList(`accusers ${node.name}`, node.suspected_by, 3),
     Host: node.host,
     Address: node.address,
     Version: node.version,

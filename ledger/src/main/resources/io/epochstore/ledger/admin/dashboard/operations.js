@@ -1,9 +1,8 @@
 // The active and the recent operations.
 
+import { createChangeButton, createNameList } from './controls.js';
 import { createBar, createElement, renderInto } from './dom.js';
-import {
-  formatByteRate, formatBytes, formatConstant, formatCount, formatNames, formatSeconds, formatTime, UNKNOWN,
-} from './format.js';
+import { formatByteRate, formatBytes, formatConstant, formatCount, formatSeconds, formatTime, UNKNOWN } from './format.js';
 
 const MAX_FINISHED_OPERATIONS = 20;
 const STATE_CLASSES = { running: 'accent', blocked: 'warning', done: 'ok', refused: 'critical', cancelled: 'muted' };
@@ -12,16 +11,25 @@ export function renderOperations({ operations }, isCurrent) {
   const finishedOperations = operations.filter((operation) => !isActive(operation));
   renderInto('operations',
     [...operations.filter(isActive), ...finishedOperations.slice(0, MAX_FINISHED_OPERATIONS)]
-      .map((operation) => createOperation(operation, isCurrent)),
+      .map((operation) => createOperation(operation, isCurrent, canContinue(operation, operations))),
     operations.length === 0 && createElement('p', { class: 'muted' },
       isCurrent ? 'None yet. Select nodes to start one.' : UNKNOWN));
 }
 
-export function createBlockers(blockers) {
-  return blockers.map((blocker) => createElement('p', { class: 'blocker' },
+export function createBlockers(key, blockers) {
+  return blockers.map((blocker) => createElement('div', { class: 'blocker' },
     createElement('code', {}, blocker.code), ` ${blocker.message}`,
-    [blocker.nodes, blocker.digests].filter((names) => names.length > 0)
-      .map((names) => createElement('span', { class: 'muted' }, formatNames(names, 32)))));
+    createElement('div', { class: 'muted' }, createNameList(`${key} ${blocker.code}`, listNames(blocker), 8))));
+}
+
+function listNames({ nodes, digests }) {
+  return [...nodes, ...digests];
+}
+
+/** Repeating a cancelled add or resume continues it, unless a later operation has changed one of its nodes. */
+function canContinue({ id, type, state, nodes }, operations) {
+  return state === 'cancelled' && (type === 'add' || type === 'resume') && !operations.some((other) =>
+    other.id > id && other.state !== 'refused' && other.nodes.some((name) => nodes.includes(name)));
 }
 
 function isActive(operation) {
@@ -29,21 +37,24 @@ function isActive(operation) {
 }
 
 /** Only an active operation can have changed since an answer that is not current. */
-function createOperation(operation, isCurrent) {
+function createOperation(operation, isCurrent, isContinuable) {
+  const { id, type, nodes, digests } = operation;
   const state = isCurrent || !isActive(operation) ? operation.state : UNKNOWN;
-  const isCancellable = isActive(operation) && operation.type !== 'declare_loss';
-  const title = `${formatConstant(operation.type)} ${formatNames([...operation.nodes, ...operation.digests], 3)}`;
+  const isCancellable = isActive(operation) && type !== 'declare_loss';
+  const names = listNames(operation);
+  const title = `${formatConstant(type)} ${names.join(', ')}`;
   const duration = !isActive(operation) && operation.end_time_millis !== null
     && `took ${formatSeconds((operation.end_time_millis - operation.start_time_millis) / 1000)}`;
-  const facts = [`#${operation.id}`, formatTime(operation.start_time_millis), duration, operation.operator, operation.reason];
+  const facts = [`#${id}`, formatTime(operation.start_time_millis), duration, operation.operator, operation.reason];
   return createElement('article', { class: 'operation' },
     createElement('div', { class: 'operation-heading' },
       createElement('span', { class: `badge ${STATE_CLASSES[state] ?? 'muted'}` }, state),
-      createElement('strong', {}, title),
-      isCancellable && createElement('button', { 'data-cancel': operation.id, 'data-title': title }, 'Cancel…')),
+      createElement('strong', {}, `${formatConstant(type)} `, createNameList(`operation ${id}`, names, 3)),
+      isCancellable && createChangeButton({ 'data-cancel': id, 'data-title': title }, 'Cancel'),
+      isContinuable && createChangeButton({ 'data-request': JSON.stringify({ type, nodes, digests }) }, 'Continue')),
     createElement('p', { class: 'muted' }, facts.filter(Boolean).join(' · ')),
     isCurrent && isActive(operation) && createProgress(operation),
-    createBlockers(operation.blockers));
+    createBlockers(`operation ${id}`, operation.blockers));
 }
 
 function createProgress(operation) {

@@ -1,13 +1,16 @@
 // The header, the failing health checks, and the cluster's totals.
 
+import { createChangeButton, createNameList } from './controls.js';
 import { createBar, createElement, renderInto } from './dom.js';
-import {
-  formatBytes, formatConstant, formatCount, formatInteger, formatNames, formatShortNumber, UNKNOWN,
-} from './format.js';
+import { formatBytes, formatConstant, formatCount, formatInteger, formatShortNumber, UNKNOWN } from './format.js';
+import { createSelectButton } from './nodes.js';
 
 const HEALTH_LABELS = { OK: 'Healthy', WARNING: 'Warning', CRITICAL: 'Critical' };
 const ROLE_CLASSES = { leader: 'ok', follower: 'ok', starting: 'warning', stalled: 'critical', unreachable: 'critical' };
 const NEARLY_FULL_FRACTION = 0.85;
+
+/** These checks name the absent nodes that are expected to run. */
+const ABSENCE_CODES = new Set(['MASS_FAILURE', 'NODE_DOWN', 'NODE_FAILED']);
 
 /** Indexed by the number of live copies. */
 const COPY_CLASSES = ['critical', 'critical', 'warning', 'ok'];
@@ -49,15 +52,15 @@ function describeMember({ role, version }) {
   return [role !== 'follower' && role, version].filter(Boolean).join(', ');
 }
 
-function createCheck(check) {
-  const hasStorageNodes = check.nodes.length > 0 && !check.code.startsWith('LEDGER_MEMBER');
-  const severityClass = check.severity.toLowerCase();
-  return createElement('div', { class: `check ${severityClass}` },
-    createElement('code', {}, check.code),
-    createElement('p', {}, createElement('strong', {}, check.message), createElement('span', {}, check.advice)),
-    hasStorageNodes && createElement('button',
-      { 'data-select': JSON.stringify(check.nodes), title: formatNames(check.nodes, 30) },
-      `Select ${formatCount(check.nodes.length, 'node')}`));
+function createCheck({ code, severity, message, advice, nodes, request }) {
+  return createElement('div', { class: `check ${severity.toLowerCase()}` },
+    createElement('code', {}, code),
+    createElement('div', {},
+      createElement('strong', {}, message),
+      nodes.length > 0 && createElement('span', { class: 'muted' }, createNameList(`check ${code}`, nodes, 3)),
+      createElement('span', {}, advice)),
+    createSelectButton(nodes),
+    request && createChangeButton({ 'data-request': JSON.stringify(request) }, formatConstant(request.type)));
 }
 
 function createTotal(title, { value, segments, details }) {
@@ -81,15 +84,16 @@ function describeRedundancy({ redundancy, min_live_copies: minLiveCopies, partit
   };
 }
 
-function describeNodes({ nodes_by_health: healthCounts, nodes_by_state: stateCounts }) {
+function describeNodes({ nodes_by_health: healthCounts, nodes_by_state: stateCounts, checks }) {
   const { UP: upCount = 0, DOWN: downCount = 0, FAILED: failedCount = 0 } = healthCounts;
   const nodeCount = upCount + downCount + failedCount;
+  const absentCount = checks.filter(({ code }) => ABSENCE_CODES.has(code)).flatMap((check) => check.nodes).length;
   const states = Object.entries(stateCounts).filter(([, count]) => count > 0)
     .map(([state, count]) => `${formatInteger(count)} ${formatConstant(state).toLowerCase()}`);
   return {
     value: `${formatInteger(upCount)} of ${formatInteger(nodeCount)} up`,
     segments: [
-      { fraction: (downCount + failedCount) / nodeCount, className: 'critical' },
+      { fraction: absentCount / nodeCount, className: 'critical' },
       { fraction: upCount / nodeCount, className: 'ok' },
     ],
     details: [states.join(', ')],

@@ -3,57 +3,87 @@ package io.epochstore.acceptance.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.ReverseProxy;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.net.security.Role;
+import java.io.IOException;
+import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Every action of the dashboard takes effect on a real cluster when it is confirmed after its dry run. */
+/**
+ * Every action of the dashboard takes effect on a real cluster with the admin token, and is refused with the admin-read token.
+ * The cluster has no TLS, and both browsers reach it through nginx, under a path prefix.
+ */
 class ActionsDashboardTest {
+    private static final String OPERATOR = "José 李";
+
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
     private LocalCluster cluster;
-    private Browser browser;
+    private Browser admin;
+    private Browser reader;
 
     @BeforeEach
-    void signIn() {
+    void signIn() throws IOException {
         cluster = fixture.startCluster(ClusterFixture.createOptions()
                 .setLedgerCount(1)
                 .putSetting("down_timeout", "3s")
                 .addJvmOption("-XX:TieredStopAtLevel=1"));
-        browser = fixture.addResource(new Browser());
-        browser.signIn(
-                cluster.getManifest().ledger().getFirst().adminUrl(),
-                cluster.getCredentials().readToken(Role.ADMIN),
-                "ops");
+        URI url = ReverseProxy.startProxy(fixture, "ledger-1").getUrl("/");
+        admin = fixture.addResource(new Browser());
+        admin.signIn(url, cluster.getCredentials().readToken(Role.ADMIN), OPERATOR);
+        reader = fixture.addResource(new Browser());
+        reader.signIn(url, cluster.getCredentials().readToken(Role.ADMIN_READ), "reader");
+        reader.waitForText("header", "Read-only");
     }
 
     @AfterEach
-    void checkConsole() {
-        assertThat(browser.takeConsoleErrors()).isEmpty();
+    void checkConsoles() {
+        assertThat(admin.takeConsoleErrors()).isEmpty();
+        assertThat(reader.takeConsoleErrors()).isEmpty();
     }
 
     @Test
     void takesANodeThroughEveryState() {
-        String name = cluster.spawnNodes(1).getFirst();
-        runAction("add", "Add", name);
+        String name = addNodeWithOneCancellation();
         runAction("maintenance", "Maintenance", name);
+        admin.waitForText("#legend", "Safe to stop 1");
+        cluster.stopProcess(name);
+        admin.waitForText("#legend", "Stopped 1");
+        cluster.restartProcesses(name);
         runAction("resume", "Resume", name);
+
         runAction("drain", "Drain", name);
+        admin.waitForText("#legend", "Drained 1");
+        cluster.stopProcess(name);
+        admin.waitForText("#totals", "4 of 5 up");
+        admin.waitForText("#legend", "Stopped 1");
+        assertThat(admin.countElements("#totals .critical")).isZero();
+        cluster.restartProcesses(name);
         runAction("retire", "Retire", name);
+
+        cluster.killProcess("ledger-1");
+        admin.waitForText("#banner", "does not answer (HTTP status 502)");
     }
 
     @Test
-    void declaresTheLossOfDeadNodes() {
+    void declaresTheLossOfDeadNodesAsACheckAdvises() {
         runAction("add", "Add", cluster.spawnNodes(1).getFirst());
         cluster.killProcess("node-1");
         cluster.killProcess("node-2");
-        browser.waitForText("#legend", "Down 2");
-        runAction("declare_loss", "Declare loss", "node-1", "node-2");
+        admin.waitForText("#legend", "Down 2");
+        admin.waitForText("#checks", "declare-loss node-1 node-2");
+        reader.waitForText("#checks", "declare-loss node-1 node-2");
+        runPreviewedChange("#checks [data-request*=declare_loss]");
+        waitForOperation("Declare loss node-1, node-2", "done");
     }
 
     @Test
@@ -62,18 +92,71 @@ class ActionsDashboardTest {
         names.forEach(cluster::wipeProcess);
         cluster.startProcesses(names);
         cluster.waitUntilReady(names);
-        browser.waitForText("#legend", "Active 4");
+        admin.waitForText("#legend", "Active 4");
         runAction("declare_loss", "Declare loss", "node-1", "node-2");
-        browser.waitForText("#totals", "All settled");
+        admin.waitForText("#totals", "All settled");
+    }
+
+    /** Returns the name of the new node. A low repair rate keeps its add running. */
+    private String addNodeWithOneCancellation() {
+        Random random = new Random(1);
+        for (int index = 0; index < 100; index++) {
+            byte[] content = new byte[50_000];
+            random.nextBytes(content);
+            fixture.getClient().put(content);
+        }
+        fixture.getAdminClient().updateSettings(Map.of("repair_node_rate", "1KiB"));
+        String name = cluster.spawnNodes(1).getFirst();
+        startAction("add", name);
+        waitForOperation("Add " + name, "left");
+
+        reader.forceClick("[data-cancel]");
+        reader.clickElement("#action-confirm");
+        closeRefusal();
+        admin.clickElement("[data-cancel]");
+        admin.clickElement("#action-confirm");
+        waitForOperation("Add " + name, "cancelled");
+
+        runPreviewedChange("#operations [data-request]");
+        fixture.getAdminClient().updateSettings(Map.of("repair_node_rate", "1GiB"));
+        waitForOperation("Add " + name, "done");
+        assertThat(admin.countElements("#operations [data-request]")).isZero();
+        NodeStatus node = fixture.getAdminClient().findNode(name).orElseThrow();
+        assertThat(node.partitionCount()).isGreaterThanOrEqualTo(node.targetPartitionCount() - 1);
+        return name;
     }
 
     private void runAction(String type, String label, String... nodeNames) {
+        startAction(type, nodeNames);
+        waitForOperation(label + " " + String.join(", ", nodeNames), "done");
+    }
+
+    private void startAction(String type, String... nodeNames) {
         for (String name : nodeNames) {
-            browser.clickElement("[data-node=%s]".formatted(name));
+            admin.clickElement("[data-node=%s]".formatted(name));
+            reader.clickElement("[data-node=%s]".formatted(name));
         }
-        browser.clickElement("[data-action=%s]".formatted(type));
-        browser.waitForText("#action-result", "Dry run: accepted");
-        browser.clickElement("#action-confirm");
-        browser.waitForText(".operation", label + " node-", "done");
+        runPreviewedChange("[data-action=%s]".formatted(type));
+        reader.clickElement("#action-bar [data-select]");
+    }
+
+    /** The reader's button is disabled, and the ledger refuses its request too. */
+    private void runPreviewedChange(String buttonSelector) {
+        admin.clickElement(buttonSelector);
+        admin.waitForText("#action-result", "Dry run: accepted");
+        reader.forceClick(buttonSelector);
+        closeRefusal();
+        admin.clickElement("#action-confirm");
+        admin.waitForCount("dialog[open]", 0);
+    }
+
+    private void closeRefusal() {
+        reader.waitForText("#action-result", "lacks the role admin");
+        reader.clickElement("#action-close");
+    }
+
+    private void waitForOperation(String expectedTitle, String expectedState) {
+        admin.waitForText(".operation", expectedTitle, expectedState, OPERATOR);
+        reader.waitForText(".operation", expectedTitle, expectedState);
     }
 }

@@ -14,18 +14,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -65,7 +68,7 @@ final class Browser implements AutoCloseable {
 
     /** Opens the dashboard at {@code url}, ends any earlier session, and submits the sign-in form. */
     void signIn(URI url, String token, String operator) {
-        driver.get(url.resolve("/healthz").toString());
+        driver.get(url.resolve("dashboard/icon.svg").toString());
         driver.executeScript("sessionStorage.clear()");
         driver.get(url.toString());
         typeText("#token", token);
@@ -83,6 +86,28 @@ final class Browser implements AutoCloseable {
             element.click();
             return true;
         });
+    }
+
+    /** Waits for a disabled button, and clicks it as a user could with the browser's developer tools. */
+    void forceClick(String selector) {
+        String script = """
+                const button = document.querySelector(arguments[0]);
+                if (button?.disabled !== true) return false;
+                button.disabled = false;
+                button.click();
+                button.disabled = true;
+                return true;""";
+        waitUntil(selector + " to be disabled", () -> Boolean.TRUE.equals(driver.executeScript(script, selector)));
+    }
+
+    void pressEscape() {
+        new Actions(driver).sendKeys(Keys.ESCAPE).perform();
+    }
+
+    void emulatePhone() {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 375, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
     }
 
     void typeText(String selector, String text) {

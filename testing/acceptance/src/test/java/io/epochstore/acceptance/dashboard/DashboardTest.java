@@ -63,10 +63,10 @@ class DashboardTest {
         browser.waitForText("#members", "ledger-1", "ledger-2", "ledger-3", "leader");
         browser.waitForText("#members", ProcessVersion.CURRENT.release());
         browser.waitForText("#summary", "Cluster version " + ProcessVersion.CURRENT.maxVersion());
-        startAction("node-1", "maintenance");
+        browser.waitForText("header", "Read-only");
+        browser.clickElement("[data-node=node-1]");
         browser.waitForText("#node-details", ProcessVersion.CURRENT.release());
-        browser.waitForText("#action-result", "lacks the role admin");
-        browser.clickElement("#action-close");
+        assertThat(browser.countElements("[data-action]")).isEqualTo(browser.countElements("[data-action]:disabled")).isPositive();
         browser.clickElement("#sign-out");
         browser.waitForText("#sign-in", "Token");
         assertThat(browser.evaluateExpression("sessionStorage.length + localStorage.length + document.cookie.length"))

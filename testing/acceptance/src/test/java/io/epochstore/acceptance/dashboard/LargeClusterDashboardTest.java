@@ -3,6 +3,9 @@ package io.epochstore.acceptance.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,19 +26,20 @@ class LargeClusterDashboardTest {
     void showsAllNodesOnOneScreenAndFiltersThem() {
         browser.signIn(api.getUrl(), "any", "ops");
         browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
-        browser.waitForText("#legend", "Active 970", "Maintenance 20", "Down 10");
+        browser.waitForText("#legend", "Active 970", "Safe to stop 16", "Entering maintenance 1", "Not safe to stop 1", "Stopped 1", "Down 11");
         browser.waitForText("#totals", "1 live copy: 3 blobs");
         browser.waitForText("#checks", MockAdminApi.HOSTILE_TEXT);
         browser.waitForText("#operations", "75%", MockAdminApi.HOSTILE_TEXT);
         assertThat(browser.countElements("main img")).isZero();
         assertThat((Long) browser.evaluateExpression("document.getElementById('racks').offsetHeight"))
                 .isLessThan(700);
+        browser.waitForCount("#checks [data-select]", 1); // None for the check that names ledger members.
         browser.clickElement("#checks [data-select]");
         browser.waitForText("#action-bar", "10 nodes selected");
         browser.saveScreenshot("1000-nodes");
 
         browser.clickElement("[data-status=down]");
-        browser.waitForCount(".node .node-name", 10);
+        browser.waitForCount(".node .node-name", 11);
         browser.clickElement("[data-status=down]");
         browser.typeText("#search", "RACK-17");
         browser.waitForCount(".node .node-name", MockAdminApi.RACK_SIZE);
@@ -46,6 +50,60 @@ class LargeClusterDashboardTest {
         browser.waitForCount("#history tbody tr", 50);
         browser.clickElement("#show-movement");
         browser.waitForCount("#history tbody tr", 500);
+    }
+
+    @Test
+    void namesEveryNodeOfAnActionAndThoseThatAFilterHides() {
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-rack=rack-2]");
+        browser.typeText("#search", "node-4");
+        browser.waitForText("#action-bar", "20 nodes selected, 10 hidden by the filter");
+        browser.clickElement("[data-action=retire]");
+        String expectedNames = IntStream.range(40, 60).mapToObj("node-%d"::formatted).collect(Collectors.joining(", "));
+        browser.waitForText("#action-dialog", "Retire 20 nodes", expectedNames, "hides them: node-50, node-51");
+        browser.saveScreenshot("hidden-nodes");
+        browser.pressEscape();
+
+        browser.clickElement("#operations summary");
+        browser.clickElement("#history summary");
+        browser.clickElement("#show-movement");
+        browser.waitForCount("#history tbody tr", 500);
+        browser.waitForText("#operations", "node-10");
+        browser.waitForText("#history tbody tr", "node-3, node-4");
+    }
+
+    @Test
+    void fitsAPhone() {
+        browser.emulatePhone();
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-status=down]");
+        browser.clickElement("[data-node=node-45]");
+        browser.waitForText("#history", "no heartbeat");
+        browser.saveScreenshot("phone");
+
+        assertThat(browser.evaluateExpression("""
+                        [...document.querySelectorAll('html, #history, #operations, #action-bar')]
+                            .filter((element) => element.scrollWidth > element.clientWidth).map(({ id }) => id)"""))
+                .isEqualTo(List.of());
+        assertThat((Long) browser.evaluateExpression("document.querySelector('#history td:last-child').offsetWidth"))
+                .isGreaterThan(250);
+    }
+
+    @Test
+    void showsAFailureThatFollowsEscape() {
+        CompletableFuture<Void> gate = api.holdSubmissions();
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("#checks [data-request]");
+        browser.waitForText("#action-dialog", "Declare loss 1 blob", MockAdminApi.LOST_DIGEST, "Dry run: accepted");
+        browser.clickElement("#action-confirm");
+        browser.pressEscape();
+        browser.pressEscape();
+        browser.waitForText("#action-result", "Submitting");
+
+        gate.complete(null);
+
+        browser.waitForText("#action-result", "The outcome is unknown");
+        assertThat(api.listSubmissions().getFirst().request().at("/digests/0").asString()).isEqualTo(MockAdminApi.LOST_DIGEST);
     }
 
     @Test

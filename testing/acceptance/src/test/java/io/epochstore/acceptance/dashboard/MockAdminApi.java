@@ -1,7 +1,6 @@
 package io.epochstore.acceptance.dashboard;
 
 import io.epochstore.http.AccessPolicy;
-import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpLimits;
 import io.epochstore.http.HttpServer;
@@ -15,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,6 +30,8 @@ final class MockAdminApi implements AutoCloseable {
     static final int RACK_SIZE = 20;
     static final String HOSTILE_TEXT = "<img src=x onerror=alert(1)>";
 
+    static final String LOST_DIGEST = "ab".repeat(32);
+
     record Submission(@Nullable String idempotencyKey, JsonNode request) {}
 
     private static final String TRAFFIC = """
@@ -38,7 +40,7 @@ final class MockAdminApi implements AutoCloseable {
              "read_p99_micros": 2100, "write_p99_micros": 14000}""";
 
     private static final String OPERATION = """
-            {"id": 7, "type": "drain", "state": "blocked", "nodes": ["node-7"], "digests": [], "operator": "ops",
+            {"id": 7, "type": "drain", "state": "blocked", "nodes": ["node-7", "node-8", "node-9", "node-10"], "digests": [], "operator": "ops",
              "reason": "disk errors", "epoch": 5000, "start_time_millis": 1800000000000, "end_time_millis": null,
              "blockers": [{"code": "NODE_UNAVAILABLE", "message": "%1$s", "nodes": ["%1$s"], "digests": []}],
              "affected_partitions": 48, "partitions_left": 12, "bytes_total": 6000000000000,
@@ -49,9 +51,11 @@ final class MockAdminApi implements AutoCloseable {
     private final Router router = new Router();
     private final HttpServer server;
     private volatile int affectedPartitionCount = 48;
+    private volatile CompletableFuture<Void> submissionGate = CompletableFuture.completedFuture(null);
 
     MockAdminApi() {
         Dashboard.addRoutes(router);
+        addQuery("/v1/token", _ -> "{\"role\": \"admin\"}");
         addQuery("/v1/cluster", _ -> formatCluster());
         addQuery(
                 "/v1/nodes",
@@ -70,11 +74,17 @@ final class MockAdminApi implements AutoCloseable {
     }
 
     URI getUrl() {
-        return URI.create("http://127.0.0.1:" + server.getPort());
+        return URI.create("http://127.0.0.1:" + server.getPort() + "/");
     }
 
     void setAffectedPartitionCount(int count) {
         affectedPartitionCount = count;
+    }
+
+    /** Delays the responses to submissions until the returned future is completed. */
+    CompletableFuture<Void> holdSubmissions() {
+        submissionGate = new CompletableFuture<>();
+        return submissionGate;
     }
 
     List<Submission> listSubmissions() {
@@ -100,11 +110,14 @@ final class MockAdminApi implements AutoCloseable {
         if (!request.has("dry_run")) {
             submissions.add(new Submission(exchange.findHeader("Idempotency-Key"), request));
             if (submissions.size() == 1) {
-                throw new HttpException(HttpResponseStatus.GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN", "no answer");
+                var _ = submissionGate.thenRun(
+                        () -> exchange.sendError(HttpResponseStatus.GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN", "no answer"));
+                return;
             }
         }
         var operation = (ObjectNode) Json.MAPPER.readTree(OPERATION);
         operation.set("type", request.get("type"));
+        operation.set("digests", request.get("digests"));
         exchange.sendJson(HttpResponseStatus.OK, operation.put("affected_partitions", affectedPartitionCount));
     }
 
@@ -116,7 +129,12 @@ final class MockAdminApi implements AutoCloseable {
         return """
                 {"cluster_id": "6f1f3c1e-8a52-4d0b-9c47-2b1d5e7a9f30", "epoch": 5000, "health": "WARNING", "stale": false,
                  "checks": [{"code": "NODE_DOWN", "severity": "WARNING", "message": "10 nodes are down", "advice": "%s",
-                             "nodes": [%s]}],
+                             "nodes": [%s]},
+                            {"code": "CREDENTIALS_DIFFER", "severity": "WARNING", "message": "2 processes have other credentials",
+                             "advice": "Copy them again.", "nodes": ["ledger-2", "ledger-3"]},
+                            {"code": "BLOBS_UNAVAILABLE", "severity": "CRITICAL", "message": "1 blob has no intact copy",
+                             "advice": "Upload it again.", "nodes": [],
+                             "request": {"type": "declare_loss", "nodes": [], "digests": ["%s"]}}],
                  "partition_count": 16384, "unsettled_partitions": 1400, "min_live_copies": 1, "cluster_version": 2,
                  "redundancy": [
                    {"live_copies": 1, "partition_count": 0, "blob_count": 3, "byte_count": 600000},
@@ -130,19 +148,24 @@ final class MockAdminApi implements AutoCloseable {
                                 .filter(MockAdminApi::isDown)
                                 .mapToObj("\"node-%d\""::formatted)
                                 .collect(Collectors.joining(",")),
+                        LOST_DIGEST,
                         TRAFFIC);
     }
 
+    /** Rack 8 is in maintenance: node-160 enters it, node-161 and node-162 are stopped, and node-162 and node-163 are needed. */
     private static String formatNode(int index) {
         int rackIndex = index / RACK_SIZE;
+        String state = rackIndex != 8 ? "ACTIVE" : index == 160 ? "ENTERING_MAINTENANCE" : "MAINTENANCE";
+        boolean isSafeToStop = state.equals("MAINTENANCE") && index != 162 && index != 163;
+        boolean isStopped = isDown(index) || index == 161 || index == 162;
         return """
                 {"name": "node-%1$d", "rack": "rack-%2$d", "host": "store-%1$d", "address": "store-%1$d:7411",
-                 "state": "%3$s", "health": "%4$s", "suspected": false, "suspected_by": [], "safe_to_stop": false,
+                 "state": "%3$s", "health": "%4$s", "suspected": false, "suspected_by": [], "safe_to_stop": %6$s,
                  "version": "0.2.0", "reachable": true, "full": false, "lagging_partition_count": 0,
                  "disk_healthy": true, "last_heartbeat_epoch": 5000, "heartbeat_age_millis": 200, "partition_count": 49,
                  "target_partition_count": 49, "backfill_partition_count": 0, "blob_count": 30000000,
                  "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(
-                index, rackIndex, rackIndex == 8 ? "MAINTENANCE" : "ACTIVE", isDown(index) ? "DOWN" : "UP", TRAFFIC);
+                index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop);
     }
 
     private static String formatHistory(HttpExchange exchange) {
@@ -155,8 +178,8 @@ final class MockAdminApi implements AutoCloseable {
 
     private static String formatEntry(int epoch) {
         return """
-                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "%s", "nodes": [], "operator": "ledger",
-                 "reason": "12 partitions"}""".formatted(epoch, epoch % 10 == 0 ? "settings" : "sync");
+                {"epoch": %d, "time": "2027-01-15T08:00:00Z", "type": "%s", "operator": "ledger",
+                 "nodes": ["node-1", "node-2", "node-3", "node-4"], "reason": "no heartbeat for 10 s, and peers in 2 racks suspect them"}""".formatted(epoch, epoch % 10 == 0 ? "down" : "sync");
     }
 
     private static String formatList(String field, Stream<String> elements) {

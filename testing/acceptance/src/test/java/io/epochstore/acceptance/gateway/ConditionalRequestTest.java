@@ -6,7 +6,10 @@ import static io.epochstore.acceptance.gateway.GatewayClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.ReverseProxy;
 import io.epochstore.core.Digest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -103,6 +106,22 @@ class ConditionalRequestTest {
     @ValueSource(strings = {"store", "//store.test", "/a?b", "/a b"})
     void refusesPrefixThatIsNoPath(String prefix) {
         assertError(postThroughProxy(prefix, "/cas", createContent(100)), 400, "INVALID_REQUEST");
+    }
+
+    @Test
+    void servesBlobsAndEarlyErrorsThroughNginx() throws IOException {
+        ReverseProxy proxy = ReverseProxy.startProxy(FIXTURE, "node-1");
+        byte[] content = createContent(20_000_000);
+        HttpRequest.BodyPublisher chunkedBody = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(content));
+
+        HttpResponse<byte[]> created = gateway.sendRequest(HttpRequest.newBuilder(proxy.getUrl("/cas")).POST(chunkedBody));
+
+        HttpRequest.Builder read = HttpRequest.newBuilder(created.uri().resolve(created.headers().firstValue("Location").orElseThrow()));
+        assertThat(gateway.sendRequest(read).body()).isEqualTo(content);
+        assertThat(gateway.sendRequest(read.header("Range", "bytes=-10")).body()).hasSize(10);
+        String entityTag = created.headers().firstValue("ETag").orElseThrow();
+        assertThat(gateway.sendRequest(read.header("If-None-Match", entityTag)).statusCode()).isEqualTo(304);
+        assertError(gateway.sendRequest(HttpRequest.newBuilder(proxy.getUrl("/cas/abc")).PUT(chunkedBody)), 400, "INVALID_REQUEST");
     }
 
     private HttpResponse<byte[]> postThroughProxy(String prefix, String path, byte[] body) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.acceptance.fixture.ReverseProxy;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
@@ -16,6 +17,7 @@ import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -48,22 +50,7 @@ class GitLfsTest {
     @Test
     void pushesAndClonesWhileNodeDrains() throws IOException {
         Path root = FIXTURE.getScratchDirectory();
-        Path source = root.resolve("source");
-        runGit(root, Role.WRITE, "lfs", "install", "--skip-repo").assertSuccess();
-        runGit(root, Role.WRITE, "init", "--bare", "--initial-branch=main", "remote.git")
-                .assertSuccess();
-        runGit(root, Role.WRITE, "init", "--initial-branch=main", "source").assertSuccess();
-        runGit(source, Role.WRITE, "lfs", "track", "*.exr").assertSuccess();
-        runGit(
-                        source,
-                        Role.WRITE,
-                        "config",
-                        "--file=.lfsconfig",
-                        "lfs.url",
-                        gateway.getUrl().resolve("/lfs"))
-                .assertSuccess();
-        runGit(source, Role.WRITE, "remote", "add", "origin", root.resolve("remote.git"))
-                .assertSuccess();
+        Path source = createRepository(root, gateway.getUrl().resolve("/lfs"));
         commitAssets(source, "shot-1");
         assertThat(runGit(source, Role.READ, "push", "origin", "main").exitCode())
                 .isNotZero();
@@ -84,6 +71,19 @@ class GitLfsTest {
                 .isEqualTo(OperationState.DONE);
         FIXTURE.getCluster().killProcess("node-4");
         assertCloneMatches(source, root.resolve("clone-after-drain"));
+    }
+
+    /** The proxy's scheme, port and path all differ from the node's. */
+    @Test
+    void pushesAndClonesThroughReverseProxy() throws IOException {
+        Path root = Files.createDirectory(FIXTURE.getScratchDirectory().resolve("proxied"));
+        Path source = createRepository(root, ReverseProxy.startProxy(FIXTURE, "node-1").getUrl("/lfs"));
+        commitAssets(source, "shot-1");
+        commitAssets(source, "shot-2");
+
+        runGit(source, Role.WRITE, "push", "origin", "main").assertSuccess();
+
+        assertCloneMatches(source, root.resolve("clone"));
     }
 
     @Test
@@ -141,6 +141,20 @@ class GitLfsTest {
                 gateway.sendRequest(request.setHeader("Authorization", "Bearer " + readToken(insufficientRole))),
                 403,
                 "FORBIDDEN");
+    }
+
+    /** Creates a repository and its remote in {@code root}, and returns the repository. */
+    private static Path createRepository(Path root, URI lfsUrl) {
+        Path source = root.resolve("source");
+        runGit(root, Role.WRITE, "lfs", "install", "--skip-repo").assertSuccess();
+        runGit(root, Role.WRITE, "init", "--bare", "--initial-branch=main", "remote.git")
+                .assertSuccess();
+        runGit(root, Role.WRITE, "init", "--initial-branch=main", "source").assertSuccess();
+        runGit(source, Role.WRITE, "lfs", "track", "*.exr").assertSuccess();
+        runGit(source, Role.WRITE, "config", "--file=.lfsconfig", "lfs.url", lfsUrl).assertSuccess();
+        runGit(source, Role.WRITE, "remote", "add", "origin", root.resolve("remote.git"))
+                .assertSuccess();
+        return source;
     }
 
     private static void commitAssets(Path repository, String prefix) throws IOException {
