@@ -29,7 +29,8 @@ record RequestTarget(@Nullable String authority, String path) {
     static boolean isAuthority(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character > '~' || (!Character.isLetterOrDigit(character) && AUTHORITY_SYMBOLS.indexOf(character) < 0)) {
+            if (character > '~'
+                    || (!Character.isLetterOrDigit(character) && AUTHORITY_SYMBOLS.indexOf(character) < 0)) {
                 return false;
             }
         }

@@ -206,7 +206,8 @@ class HttpServerTest {
 
     @Test
     void refusesThePrefaceOfHttp2AndCloses() throws IOException {
-        RawConnection connection = connect().sendText("PRI * HTTP/2.0\n\nSM\n\n").shutDownOutput();
+        RawConnection connection =
+                connect().sendText("PRI * HTTP/2.0\n\nSM\n\n").shutDownOutput();
         assertThat(connection.readReply().status()).isEqualTo(505);
         assertThat(connection.readUntilClosed()).isEmpty();
     }
@@ -214,7 +215,10 @@ class HttpServerTest {
     @ParameterizedTest
     @ValueSource(strings = {"store.test", "store_1.test:7410", "[::1]:7410", ""})
     void acceptsEachFormOfHost(String host) throws IOException {
-        assertThat(connect().sendText("GET /echo/a HTTP/1.1\nHost: " + host + "\n\n").readReply().status())
+        assertThat(connect()
+                        .sendText("GET /echo/a HTTP/1.1\nHost: " + host + "\n\n")
+                        .readReply()
+                        .status())
                 .isEqualTo(200);
     }
 
@@ -222,7 +226,9 @@ class HttpServerTest {
     void forbidsCachingByDefaultAndOmitsTheLengthOf204() throws Exception {
         RawConnection connection = connect().sendText("GET /hold HTTP/1.1\n\n");
         heldExchanges.take().sendEmpty(NO_CONTENT);
-        assertThat(connection.readHead().headers()).containsEntry("cache-control", "no-store").doesNotContainKey("content-length");
+        assertThat(connection.readHead().headers())
+                .containsEntry("cache-control", "no-store")
+                .doesNotContainKey("content-length");
     }
 
     @Test

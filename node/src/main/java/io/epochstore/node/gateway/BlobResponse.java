@@ -125,7 +125,8 @@ final class BlobResponse implements Download.Listener {
         if (hasContent) {
             exchange.endResponse();
         } else if (range == null || range.start() < 0) {
-            // A suffix of the empty blob is satisfiable (RFC 9110, section 14.1.1), but Content-Range cannot express it.
+            // A suffix of the empty blob is satisfiable (RFC 9110, section 14.1.1), but Content-Range cannot express
+            // it.
             setContentHeaders();
             exchange.sendEmpty(HttpResponseStatus.OK);
         } else {

@@ -22,7 +22,10 @@ final class PublicUrls {
             throw HttpException.createInvalidRequest("the Host header is missing");
         }
         String forwardedScheme = findFirstValue(exchange, "x-forwarded-proto");
-        String scheme = SCHEMES.stream().filter(name -> name.equalsIgnoreCase(forwardedScheme)).findAny().orElse(ownScheme);
+        String scheme = SCHEMES.stream()
+                .filter(name -> name.equalsIgnoreCase(forwardedScheme))
+                .findAny()
+                .orElse(ownScheme);
         return scheme + "://" + authority + getPathPrefix(exchange);
     }
 

@@ -66,7 +66,9 @@ class DashboardTest {
         browser.waitForText("header", "Read-only");
         browser.clickElement("[data-node=node-1]");
         browser.waitForText("#node-details", ProcessVersion.CURRENT.release());
-        assertThat(browser.countElements("[data-action]")).isEqualTo(browser.countElements("[data-action]:disabled")).isPositive();
+        assertThat(browser.countElements("[data-action]"))
+                .isEqualTo(browser.countElements("[data-action]:disabled"))
+                .isPositive();
         browser.clickElement("#sign-out");
         browser.waitForText("#sign-in", "Token");
         assertThat(browser.evaluateExpression("sessionStorage.length + localStorage.length + document.cookie.length"))

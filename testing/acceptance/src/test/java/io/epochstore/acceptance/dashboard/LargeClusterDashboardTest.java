@@ -26,7 +26,14 @@ class LargeClusterDashboardTest {
     void showsAllNodesOnOneScreenAndFiltersThem() {
         browser.signIn(api.getUrl(), "any", "ops");
         browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
-        browser.waitForText("#legend", "Active 970", "Safe to stop 16", "Entering maintenance 1", "Not safe to stop 1", "Stopped 1", "Down 11");
+        browser.waitForText(
+                "#legend",
+                "Active 970",
+                "Safe to stop 16",
+                "Entering maintenance 1",
+                "Not safe to stop 1",
+                "Stopped 1",
+                "Down 11");
         browser.waitForText("#totals", "1 live copy: 3 blobs");
         browser.waitForText("#checks", MockAdminApi.HOSTILE_TEXT);
         browser.waitForText("#operations", "75%", MockAdminApi.HOSTILE_TEXT);
@@ -59,7 +66,8 @@ class LargeClusterDashboardTest {
         browser.typeText("#search", "node-4");
         browser.waitForText("#action-bar", "20 nodes selected, 10 hidden by the filter");
         browser.clickElement("[data-action=retire]");
-        String expectedNames = IntStream.range(40, 60).mapToObj("node-%d"::formatted).collect(Collectors.joining(", "));
+        String expectedNames =
+                IntStream.range(40, 60).mapToObj("node-%d"::formatted).collect(Collectors.joining(", "));
         browser.waitForText("#action-dialog", "Retire 20 nodes", expectedNames, "hides them: node-50, node-51");
         browser.saveScreenshot("hidden-nodes");
         browser.pressEscape();
@@ -83,8 +91,7 @@ class LargeClusterDashboardTest {
 
         assertThat(browser.evaluateExpression("""
                         [...document.querySelectorAll('html, #history, #operations, #action-bar')]
-                            .filter((element) => element.scrollWidth > element.clientWidth).map(({ id }) => id)"""))
-                .isEqualTo(List.of());
+                            .filter((element) => element.scrollWidth > element.clientWidth).map(({ id }) => id)""")).isEqualTo(List.of());
         assertThat((Long) browser.evaluateExpression("document.querySelector('#history td:last-child').offsetWidth"))
                 .isGreaterThan(250);
     }
@@ -103,7 +110,8 @@ class LargeClusterDashboardTest {
         gate.complete(null);
 
         browser.waitForText("#action-result", "The outcome is unknown");
-        assertThat(api.listSubmissions().getFirst().request().at("/digests/0").asString()).isEqualTo(MockAdminApi.LOST_DIGEST);
+        assertThat(api.listSubmissions().getFirst().request().at("/digests/0").asString())
+                .isEqualTo(MockAdminApi.LOST_DIGEST);
     }
 
     @Test

@@ -164,8 +164,7 @@ final class MockAdminApi implements AutoCloseable {
                  "version": "0.2.0", "reachable": true, "full": false, "lagging_partition_count": 0,
                  "disk_healthy": true, "last_heartbeat_epoch": 5000, "heartbeat_age_millis": 200, "partition_count": 49,
                  "target_partition_count": 49, "backfill_partition_count": 0, "blob_count": 30000000,
-                 "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(
-                index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop);
+                 "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop);
     }
 
     private static String formatHistory(HttpExchange exchange) {

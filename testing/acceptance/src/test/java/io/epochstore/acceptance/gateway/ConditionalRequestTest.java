@@ -114,14 +114,22 @@ class ConditionalRequestTest {
         byte[] content = createContent(20_000_000);
         HttpRequest.BodyPublisher chunkedBody = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(content));
 
-        HttpResponse<byte[]> created = gateway.sendRequest(HttpRequest.newBuilder(proxy.getUrl("/cas")).POST(chunkedBody));
+        HttpResponse<byte[]> created =
+                gateway.sendRequest(HttpRequest.newBuilder(proxy.getUrl("/cas")).POST(chunkedBody));
 
-        HttpRequest.Builder read = HttpRequest.newBuilder(created.uri().resolve(created.headers().firstValue("Location").orElseThrow()));
+        HttpRequest.Builder read = HttpRequest.newBuilder(
+                created.uri().resolve(created.headers().firstValue("Location").orElseThrow()));
         assertThat(gateway.sendRequest(read).body()).isEqualTo(content);
-        assertThat(gateway.sendRequest(read.header("Range", "bytes=-10")).body()).hasSize(10);
+        assertThat(gateway.sendRequest(read.header("Range", "bytes=-10")).body())
+                .hasSize(10);
         String entityTag = created.headers().firstValue("ETag").orElseThrow();
-        assertThat(gateway.sendRequest(read.header("If-None-Match", entityTag)).statusCode()).isEqualTo(304);
-        assertError(gateway.sendRequest(HttpRequest.newBuilder(proxy.getUrl("/cas/abc")).PUT(chunkedBody)), 400, "INVALID_REQUEST");
+        assertThat(gateway.sendRequest(read.header("If-None-Match", entityTag)).statusCode())
+                .isEqualTo(304);
+        assertError(
+                gateway.sendRequest(
+                        HttpRequest.newBuilder(proxy.getUrl("/cas/abc")).PUT(chunkedBody)),
+                400,
+                "INVALID_REQUEST");
     }
 
     private HttpResponse<byte[]> postThroughProxy(String prefix, String path, byte[] body) {

@@ -77,7 +77,8 @@ class GitLfsTest {
     @Test
     void pushesAndClonesThroughReverseProxy() throws IOException {
         Path root = Files.createDirectory(FIXTURE.getScratchDirectory().resolve("proxied"));
-        Path source = createRepository(root, ReverseProxy.startProxy(FIXTURE, "node-1").getUrl("/lfs"));
+        Path source = createRepository(
+                root, ReverseProxy.startProxy(FIXTURE, "node-1").getUrl("/lfs"));
         commitAssets(source, "shot-1");
         commitAssets(source, "shot-2");
 
@@ -151,7 +152,8 @@ class GitLfsTest {
                 .assertSuccess();
         runGit(root, Role.WRITE, "init", "--initial-branch=main", "source").assertSuccess();
         runGit(source, Role.WRITE, "lfs", "track", "*.exr").assertSuccess();
-        runGit(source, Role.WRITE, "config", "--file=.lfsconfig", "lfs.url", lfsUrl).assertSuccess();
+        runGit(source, Role.WRITE, "config", "--file=.lfsconfig", "lfs.url", lfsUrl)
+                .assertSuccess();
         runGit(source, Role.WRITE, "remote", "add", "origin", root.resolve("remote.git"))
                 .assertSuccess();
         return source;
