@@ -68,7 +68,9 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
 
     @Override
     public int compareTo(Digest other) {
-        return Arrays.compareUnsigned(toBytes(), other.toBytes());
+        return word0 == other.word0
+                ? Arrays.compareUnsigned(toBytes(), other.toBytes())
+                : Long.compareUnsigned(word0, other.word0);
     }
 
     @Override

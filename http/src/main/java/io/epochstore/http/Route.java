@@ -28,7 +28,7 @@ record Route(
         while (patternIndex < pattern.length()) {
             if (pattern.charAt(patternIndex) == '{') {
                 patternIndex = findSegmentEnd(pattern, patternIndex);
-                pathIndex = findSegmentEnd(path, pathIndex);
+                pathIndex = pattern.charAt(patternIndex - 2) == '*' ? path.length() : findSegmentEnd(path, pathIndex);
             } else if (pathIndex == path.length() || path.charAt(pathIndex++) != pattern.charAt(patternIndex++)) {
                 return false;
             }

@@ -10,8 +10,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps requests to handlers. A pattern is a path in which a segment <code>{name}</code> matches any one segment. The first
- * matching route wins, and a GET route also serves HEAD. Not modified once its server has started.
+ * Maps requests to handlers. A pattern is a path in which a segment <code>{name}</code> matches any one segment, and a last
+ * segment <code>{name*}</code> the rest of the path, which the handler decodes itself. The first matching route wins,
+ * and a GET route also serves HEAD. Not modified once its server has started.
  */
 public final class Router {
     public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;

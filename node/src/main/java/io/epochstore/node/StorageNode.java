@@ -6,6 +6,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.LedgerRequest.Heartbeat;
@@ -180,6 +181,8 @@ public final class StorageNode implements RequestHandler {
                 mapWatcher.observeEpoch(epoch, source);
                 responder.accept(Response.DONE);
             }
+            case EntryRequest _ ->
+                responder.accept(view.createFailure(ErrorCode.WRONG_TARGET, "this node stores no cache entries"));
             case LedgerRequest _, Request.MemberCall _ ->
                 responder.accept(view.createFailure(
                         ErrorCode.WRONG_TARGET, "this process is a storage node, not a ledger member"));

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -56,6 +57,7 @@ public final class SegmentStore implements BlobStore {
     private byte[] metadata;
     private long metadataVersion;
     private long uploadCount;
+    private volatile LongSupplier evictableBytes = () -> 0;
     private volatile long indexLimitBytes = Long.MAX_VALUE;
     private boolean isActive;
     private boolean isMeasuringSpace;
@@ -153,6 +155,19 @@ public final class SegmentStore implements BlobStore {
     /** Sets the index memory at which the store is full. It is checked once a second. May be called on any thread. */
     public void setIndexLimit(long limitBytes) {
         indexLimitBytes = limitBytes;
+    }
+
+    /**
+     * Counts as free the space of other files, whose owner deletes them as {@link #getFreeBytes} falls. Any thread may call this
+     * method and {@code byteCount}.
+     */
+    public void setEvictableBytes(LongSupplier byteCount) {
+        evictableBytes = byteCount;
+    }
+
+    /** Returns {@link StoreStatus#freeBytes}, without computing the other gauges. */
+    public long getFreeBytes() {
+        return context.space().getFreeBytes();
     }
 
     @Override
@@ -428,7 +443,7 @@ public final class SegmentStore implements BlobStore {
         context.tasks()
                 .submit(
                         context.executors().background(),
-                        context.disk()::getFreeBytes,
+                        () -> context.disk().getFreeBytes() + evictableBytes.getAsLong(),
                         freeBytes -> {
                             isMeasuringSpace = false;
                             context.space().setFileSystemFreeBytes(freeBytes);

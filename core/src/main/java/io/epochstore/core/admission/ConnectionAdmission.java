@@ -2,6 +2,8 @@ package io.epochstore.core.admission;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryHeader;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
@@ -251,6 +253,8 @@ public final class ConnectionAdmission {
             case BlobRequest.ReadInline _ -> INLINE_READ_BYTES;
             case BlobRequest.Read read -> Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
             case SyncRequest.FetchBlobs _ -> Limits.CHUNK_BYTES;
+            case EntryRequest.LookUpEntry _ -> EntryHeader.MAX_INLINE_BYTES;
+            case EntryRequest.ReadEntryChunk _ -> EntryHeader.CHUNK_BYTES;
             default -> 0;
         };
     }

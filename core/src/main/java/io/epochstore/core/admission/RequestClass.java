@@ -2,6 +2,7 @@ package io.epochstore.core.admission;
 
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.SyncRequest;
@@ -32,14 +33,19 @@ public enum RequestClass {
                 Request.MemberCall.class,
                 BlobRequest.GetFreshEpoch.class);
         CONTROL.assignTypes(LedgerRequest.class.getPermittedSubclasses());
-        WRITE.assignTypes(BlobRequest.Put.class, BlobRequest.Commit.class, BlobRequest.Forward.class);
+        WRITE.assignTypes(
+                BlobRequest.Put.class,
+                BlobRequest.Commit.class,
+                BlobRequest.Forward.class,
+                EntryRequest.WriteEntryChunk.class);
         TRANSFER.assignTypes(
                 BlobRequest.Read.class,
                 BlobRequest.OpenUpload.class,
                 BlobRequest.StageChunk.class,
                 BlobRequest.AbortUpload.class,
                 BlobRequest.CheckUploadProgress.class,
-                SyncRequest.FetchBlobs.class);
+                SyncRequest.FetchBlobs.class,
+                EntryRequest.ReadEntryChunk.class);
     }
 
     /** Returns the class of the request whose encoding starts with {@code tag}. */

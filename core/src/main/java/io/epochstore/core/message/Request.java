@@ -12,6 +12,7 @@ public sealed interface Request
         permits BlobRequest,
                 SyncRequest,
                 LedgerRequest,
+                EntryRequest,
                 Request.GetMap,
                 Request.Ping,
                 Request.MemberCall,

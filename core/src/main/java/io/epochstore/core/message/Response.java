@@ -6,6 +6,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.NestedValue;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
@@ -134,6 +135,26 @@ public sealed interface Response {
     /** The work continues. The same request, sent again at once, waits for its result. */
     @Tag(22)
     record InProgress() implements Response {}
+
+    /** A cache entry, with the chunk of its value that the request asks for, if any. */
+    @Tag(60)
+    @Since(EntryRequest.FIRST_VERSION)
+    record Entry(EntryHeader header, Payload payload) implements Response, PayloadCarrier {
+        @Override
+        public void forEachPayload(Consumer<Payload> action) {
+            action.accept(payload);
+        }
+    }
+
+    /** The node has no such cache entry. Unlike {@link Absent}, this proves nothing. */
+    @Tag(61)
+    @Since(EntryRequest.FIRST_VERSION)
+    record EntryMiss() implements Response {}
+
+    /** The offered cache entries that the node asks for. */
+    @Tag(62)
+    @Since(EntryRequest.FIRST_VERSION)
+    record MissingEntries(List<EntryId> ids) implements Response {}
 
     /** A whole blob. */
     record Blob(Digest digest, Payload payload) {

@@ -22,6 +22,9 @@ public enum Setting {
             "The data that a drain or a rebalance orders one node to fetch at a time, under load."),
     SCRUB_RATE(Unit.BYTES, "8MiB", "The bytes per second that one node verifies in the background; 0 stops the scrub."),
     @Since(2)
+    CACHE_SIZE(
+            Unit.BYTES, "10GiB", "The most disk space that one node uses for build caches' entries; 0 deletes them."),
+    @Since(2)
     POLL_INTERVAL(
             Unit.DURATION,
             "1ms",

@@ -1,6 +1,7 @@
 package io.epochstore.net.security;
 
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
@@ -140,7 +141,7 @@ public final class Caller {
                     Request.GetMap _,
                     Request.Ping _ -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
-            case SyncRequest _, LedgerRequest _, Request.AnnounceMap _ -> Role.PEER;
+            case SyncRequest _, LedgerRequest _, EntryRequest _, Request.AnnounceMap _ -> Role.PEER;
             case Request.MemberCall _, Request.GetInventory _, Request.RaiseMark _, Request.PingPeer _ -> Role.MEMBER;
         };
     }

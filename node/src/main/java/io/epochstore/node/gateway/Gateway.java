@@ -18,6 +18,8 @@ import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
+import io.epochstore.node.cache.ActionCache;
+import io.epochstore.node.cache.EntryClient;
 import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ChunkCache;
@@ -51,11 +53,12 @@ public final class Gateway implements AutoCloseable {
     /** Bounds the time for which a cached blob hides the damage or loss of its stored copies from readers. */
     private static final long SMALL_CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Shard(NettyEventLoop loop, ProtocolClient client) {}
+    private record Shard(NettyEventLoop loop, ProtocolClient client, EntryClient entries) {}
 
     private final GatewayConfig config;
     private final NodeMonitor monitor;
     private final LocalReplica replica;
+    private final LocalEntries entries;
     private final GatewayLimits limits;
     private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RequestCounters counters = new RequestCounters();
@@ -69,15 +72,20 @@ public final class Gateway implements AutoCloseable {
             GatewayConfig config,
             NodeMonitor monitor,
             LocalReplica replica,
+            LocalEntries entries,
             Consumer<Throwable> uncaughtExceptionHandler)
             throws IOException {
         this.config = config;
         this.monitor = monitor;
         this.replica = replica;
+        this.entries = entries;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         limits = GatewayLimits.computeLimits(config.heapBytes(), config.threadCount());
-        resources =
-                new SharedResources(SpoolDirectory.open(config.spoolDirectory()), startCache(), new FingerprintTable());
+        resources = new SharedResources(
+                SpoolDirectory.open(
+                        config.spoolDirectory(), () -> entries.usage().get().usedBytes()),
+                startCache(),
+                new FingerprintTable());
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();
@@ -137,7 +145,11 @@ public final class Gateway implements AutoCloseable {
                 loop, shard.client(), resources, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
         var smallBlobs = new HotBlobCache(
                 isBulk ? 0 : limits.smallCacheBytes(), () -> loop.readNanos() / SMALL_CACHE_LIFETIME_NANOS);
-        return new HttpServer.Worker(loop.getNettyLoop(), createRouter(loop, service, smallBlobs), service.getBudget());
+        var actionCache = new ActionCache(shard.entries(), service);
+        Router router = createRouter(loop, service, smallBlobs);
+        new EntryHandler(shard.entries(), actionCache, service.getBudget())
+                .addRoutes(router, config.createAccessPolicy(Role.READ), config.createAccessPolicy(Role.WRITE));
+        return new HttpServer.Worker(loop.getNettyLoop(), router, service.getBudget());
     }
 
     private Shard startShard(String threadName, boolean isBulk, Duration timeout) {
@@ -156,7 +168,7 @@ public final class Gateway implements AutoCloseable {
                         .withLocalNode(endpoint.name())
                         .withMaxChunkCount(limits.maxChunkCount()),
                 monitor::isSuspected);
-        shards.add(new Shard(loop, client));
+        shards.add(new Shard(loop, client, new EntryClient(loop, transport, entries.placement())));
         return shards.getLast();
     }
 

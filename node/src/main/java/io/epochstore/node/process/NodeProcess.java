@@ -40,6 +40,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final String STORE_DIRECTORY = "store";
     private static final String SPOOL_DIRECTORY = "spool";
+    private static final String CACHE_DIRECTORY = "cache";
 
     private final NodeProcessConfig config;
     private final long heapBytes;
@@ -126,7 +127,14 @@ public final class NodeProcess implements AutoCloseable {
         }
         loop.execute(TimeSlice::shortenSlice);
         ReplicaHost replica = new ReplicaHost(loop, store.getStore());
-        var cacheHandler = new CacheHandler(loop, replica);
+        EntryHost entries = resources.addResource(new EntryHost(
+                config.name(),
+                loop,
+                config.dataDirectory().resolve(CACHE_DIRECTORY),
+                heapBytes,
+                store.getStore(),
+                replica));
+        var cacheHandler = new CacheHandler(loop, entries.getHandler());
         RpcServer rpcServer = resources.addResource(RpcServer.start(
                 loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), cacheHandler));
         var datagrams =
@@ -141,14 +149,21 @@ public final class NodeProcess implements AutoCloseable {
                 config.gatewayThreadCount(),
                 heapBytes,
                 credentials);
-        Gateway gateway = resources.addResource(
-                new Gateway(gatewayConfig, replica, new LocalReplica(loop, replica), this::handleUncaughtException));
+        Gateway gateway = resources.addResource(new Gateway(
+                gatewayConfig,
+                replica,
+                new LocalReplica(loop, replica),
+                entries.getLocalEntries(),
+                this::handleUncaughtException));
         cacheHandler.attachCache(gateway.getChunkCache());
 
         long capacityBytes = config.capacityBytes() > 0
                 ? config.capacityBytes()
                 : config.dataDirectory().toFile().getTotalSpace();
         profile = new NodeProfile(endpoint, gateway.getUrl(), config.rack(), config.host(), capacityBytes);
+        var transport = new NettyTransport(
+                loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials());
+        entries.start(transport);
         replica.startNode(
                 new NodeConfig(
                         config.clusterId(),
@@ -157,10 +172,12 @@ public final class NodeProcess implements AutoCloseable {
                         cacheBytes,
                         ProcessVersion.CURRENT,
                         () -> credentials == null ? null : credentials.getStatus()),
-                new NettyTransport(
-                        loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials()),
+                transport,
                 datagrams,
-                gateway::adoptMap,
+                map -> {
+                    gateway.adoptMap(map);
+                    entries.adoptMap(map);
+                },
                 this::stopAfterFatalError);
         LOG.info(
                 "storage node started: endpoint={} httpUrl={} dataDirectory={}",

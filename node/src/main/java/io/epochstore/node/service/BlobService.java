@@ -70,6 +70,11 @@ public final class BlobService {
         client.getSize(digest, callback);
     }
 
+    /** Reads up to {@code maxLength} bytes into memory, which the caller has reserved. See {@link ProtocolClient#getRange}. */
+    public void readBytes(Digest digest, long maxLength, Consumer<GetResult> callback) {
+        client.getRange(digest, 0, maxLength, callback);
+    }
+
     /** See {@link ProtocolClient#findReplica}. */
     public @Nullable NodeInfo findReplica(Digest digest) {
         return client.findReplica(digest);

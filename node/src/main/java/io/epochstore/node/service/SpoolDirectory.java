@@ -11,28 +11,33 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 
-/** The temporary files of large uploads. Thread-safe; every method blocks on the file system. */
-public record SpoolDirectory(Path path) {
+/**
+ * The temporary files of large uploads. Thread-safe; every method blocks on the file system.
+ *
+ * @param evictableBytes the space of cache entries, which are deleted as the file system fills
+ */
+public record SpoolDirectory(Path path, LongSupplier evictableBytes) {
     /** Left free for the store, which shares the file system and needs space to compact. */
     private static final long RESERVED_BYTES = 2L * StoreOptions.MAX_SEGMENT_BYTES;
 
     private static final String SUFFIX = ".upload";
 
     /** Creates the directory, and deletes the uploads that an earlier process left. */
-    public static SpoolDirectory open(Path path) throws IOException {
+    public static SpoolDirectory open(Path path, LongSupplier evictableBytes) throws IOException {
         Files.createDirectories(path);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + SUFFIX)) {
             for (Path file : files) {
                 Files.delete(file);
             }
         }
-        return new SpoolDirectory(path);
+        return new SpoolDirectory(path, evictableBytes);
     }
 
     /** Returns a failure unless {@code byteCount} more bytes fit. */
     Optional<Failed> checkSpace(long byteCount) {
-        long freeBytes = Math.max(0, path.toFile().getUsableSpace() - RESERVED_BYTES);
+        long freeBytes = Math.max(0, path.toFile().getUsableSpace() + evictableBytes.getAsLong() - RESERVED_BYTES);
         if (byteCount <= freeBytes) {
             return Optional.empty();
         }

@@ -43,7 +43,8 @@ abstract class ServiceTestBase extends NodeTestBase {
                 getCacheBytes(),
                 (digest, size, index, callback) ->
                         loop.execute(() -> protocolClient.readChunk(digest, size, index, callback)));
-        var resources = new SharedResources(SpoolDirectory.open(spoolDirectory), cache, new FingerprintTable());
+        var resources =
+                new SharedResources(SpoolDirectory.open(spoolDirectory, () -> 0), cache, new FingerprintTable());
         service = new BlobService(loop, protocolClient, resources, MEMORY_BYTES, true);
     }
 

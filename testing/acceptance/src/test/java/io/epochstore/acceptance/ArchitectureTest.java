@@ -28,6 +28,7 @@ class ArchitectureTest {
             "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
             "io\\.epochstore\\.node\\.(process|gateway)\\..*",
             "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",
+            "io\\.epochstore\\.node\\.cache\\.store\\.EntryFiles",
             "io\\.epochstore\\.store\\.(disk\\.|LocalStore).*",
             "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource).*"));
 

@@ -1,0 +1,35 @@
+package io.epochstore.core.message;
+
+/**
+ * Describes the value of a cache entry.
+ *
+ * @param isTombstone whether the write deleted the key. It has no bytes, and keeps a replica that missed it from
+ *     restoring the earlier value
+ */
+public record EntryHeader(EntryId id, long size, boolean isTombstone) {
+    /** A value is stored, checksummed and sent in chunks of this size. An empty value has one empty chunk. */
+    public static final int CHUNK_BYTES = 256 << 10;
+
+    /** A value up to this size travels with the answer to a lookup. */
+    public static final int MAX_INLINE_BYTES = 16 << 10;
+
+    public static final long MAX_VALUE_BYTES = 1L << 30;
+
+    public boolean isInline() {
+        return size <= MAX_INLINE_BYTES;
+    }
+
+    /** Returns the length of the chunk that begins at {@code offset}. */
+    public int getChunkLength(long offset) {
+        return Math.clamp(size - offset, 0, CHUNK_BYTES);
+    }
+
+    public boolean isLastChunk(long offset) {
+        return size - offset <= CHUNK_BYTES;
+    }
+
+    /** Whether this write replaces {@code otherId}, which is a write of the same key. */
+    public boolean isNewerThan(EntryId otherId) {
+        return id.compareTo(otherId) > 0;
+    }
+}

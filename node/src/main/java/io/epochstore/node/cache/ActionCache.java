@@ -1,0 +1,122 @@
+package io.epochstore.node.cache;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochstore.client.Failed;
+import io.epochstore.core.Digest;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.admission.Priority;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.proto.ActionResult;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of build actions, for any protocol. A result is a hit only if all of its outputs are saved blobs, since a client
+ * that defers downloads cannot recover from a missing one. Confined to the loop of its {@link EntryClient}.
+ */
+public final class ActionCache {
+    /** A result is parsed in memory. This holds about 25,000 outputs. */
+    public static final int MAX_VALUE_BYTES = 4 << 20;
+
+    /** An output that is still undecided then counts as missing. Its proof may need a node that has failed. */
+    static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final EntryClient entries;
+    private final BlobService blobs;
+
+    public ActionCache(EntryClient entries, BlobService blobs) {
+        this.entries = entries;
+        this.blobs = blobs;
+    }
+
+    /** Passes the action's result to {@code callback}, or null for a miss. */
+    public void getResult(String instanceName, Digest actionDigest, Consumer<@Nullable ActionResult> callback) {
+        getValue(instanceName, actionDigest, value -> callback.accept(value == null ? null : parseResult(value)));
+    }
+
+    /**
+     * As {@link #getResult}, but passes the bytes as they were written. Bytes that are not a result refer to no outputs, and
+     * so are a hit: ccache stores its own format here with {@code layout=bazel}.
+     */
+    public void getValue(String instanceName, Digest actionDigest, Consumer<byte @Nullable []> callback) {
+        entries.lookUpEntry(EntryKeys.computeActionKey(instanceName, actionDigest), reader -> {
+            if (reader == null) {
+                callback.accept(null);
+            } else {
+                new ResultRead(callback).start(reader);
+            }
+        });
+    }
+
+    /** Stores or replaces the action's result. {@code callback} gets null for success. */
+    public void putResult(
+            String instanceName, Digest actionDigest, ActionResult result, Consumer<@Nullable Failed> callback) {
+        putValue(instanceName, actionDigest, result.toByteArray(), callback);
+    }
+
+    /** As {@link #putResult}, for any bytes. */
+    public void putValue(String instanceName, Digest actionDigest, byte[] value, Consumer<@Nullable Failed> callback) {
+        if (value.length > MAX_VALUE_BYTES) {
+            callback.accept(new Failed(
+                    ErrorCode.TOO_LARGE,
+                    "size=%d exceeds the limit of %d bytes for an action result"
+                            .formatted(value.length, MAX_VALUE_BYTES)));
+        } else {
+            entries.writeValue(EntryKeys.computeActionKey(instanceName, actionDigest), value, callback);
+        }
+    }
+
+    private static @Nullable ActionResult parseResult(byte[] value) {
+        try {
+            return ActionResult.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
+    }
+
+    /** Reads a value and checks its outputs. Without memory for that, or after the timeout, it is a miss. */
+    private final class ResultRead {
+        private final Consumer<byte @Nullable []> callback;
+        private final MemoryAccount account = blobs.getBudget().openAccount(Priority.INTERACTIVE);
+        private EventLoop.Timer timer = () -> {};
+        private boolean isAnswered;
+
+        ResultRead(Consumer<byte @Nullable []> callback) {
+            this.callback = callback;
+        }
+
+        void start(EntryReader reader) {
+            if (account.tryReserve(reader.getHeader().size())) {
+                reader.readValue(this::checkValue);
+            } else {
+                finish(null);
+            }
+        }
+
+        private void checkValue(byte @Nullable [] value) {
+            ActionResult result = value == null ? null : parseResult(value);
+            if (result == null) {
+                finish(value);
+                return;
+            }
+            timer = entries.loop().schedule(CHECK_TIMEOUT_NANOS, () -> sendAnswer(null));
+            new OutputCheck(entries.loop(), blobs, account, isSaved -> finish(isSaved ? value : null)).start(result);
+        }
+
+        private void finish(byte @Nullable [] value) {
+            timer.cancel();
+            account.close();
+            sendAnswer(value);
+        }
+
+        private void sendAnswer(byte @Nullable [] value) {
+            if (!isAnswered) {
+                isAnswered = true;
+                callback.accept(value);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.epochstore.node.cache;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
+import io.epochstore.core.message.EntryHeader;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the cluster's cache entries for the clients that one event loop serves, whatever their protocol. Every
+ * method and callback runs on that loop. A callback of a write gets null for success.
+ */
+public record EntryClient(EventLoop loop, Transport transport, EntryPlacement placement) {
+    /** Passes a reader of the value of {@code key} to {@code callback}, or null for a miss. */
+    public void lookUpEntry(Digest key, Consumer<@Nullable EntryReader> callback) {
+        new EntryLookup(this, key, callback).start();
+    }
+
+    /**
+     * Returns a writer for a value that arrives in pieces.
+     *
+     * @param minSize the value's size if it is known, so that replicas refuse at once what does not fit; otherwise 0
+     */
+    public EntryWriter createWriter(Digest key, long minSize) {
+        return new EntryWriter(this, key, minSize, false);
+    }
+
+    public void writeValue(Digest key, byte[] value, Consumer<@Nullable Failed> callback) {
+        writeFromOffset(createWriter(key, value.length), new Payload(value), 0, callback);
+    }
+
+    public void deleteEntry(Digest key, Consumer<@Nullable Failed> callback) {
+        new EntryWriter(this, key, 0, true).writeChunk(new byte[0], true, callback);
+    }
+
+    private static void writeFromOffset(
+            EntryWriter writer, Payload value, int offset, Consumer<@Nullable Failed> callback) {
+        int length = Math.min(EntryHeader.CHUNK_BYTES, value.getLength() - offset);
+        boolean isLast = offset + length == value.getLength();
+        writer.writeChunk(value.slice(offset, length).toArray(), isLast, failure -> {
+            if (failure != null || isLast) {
+                callback.accept(failure);
+            } else {
+                writeFromOffset(writer, value, offset + length, callback);
+            }
+        });
+    }
+}

@@ -1,0 +1,152 @@
+package io.epochstore.node.cache;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.EntryHeader;
+import io.epochstore.core.message.EntryId;
+import io.epochstore.core.message.EntryRequest;
+import io.epochstore.core.message.EntryRequest.WriteEntryChunk;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one value to the replicas of its key, a chunk at a time. A replica that fails or lags is left out, and gets the entry
+ * from {@link EntryHandoff}. The write succeeds if any replica has stored it.
+ */
+public final class EntryWriter {
+    /** How long the other replicas are awaited once one has acknowledged a chunk. */
+    static final long STRAGGLER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final Failed NO_REPLICA = new Failed(
+            ErrorCode.UNAVAILABLE,
+            "no replica of the key responds, or the cluster version is below " + EntryRequest.FIRST_VERSION);
+
+    private final EntryClient client;
+    private final long minSize;
+    private final boolean isTombstone;
+    private EntryId id;
+    private List<Endpoint> replicas;
+    private long offset;
+
+    EntryWriter(EntryClient client, Digest key, long minSize, boolean isTombstone) {
+        this.client = client;
+        this.minSize = minSize;
+        this.isTombstone = isTombstone;
+        id = new EntryId(
+                key,
+                client.loop().readWallClockMillis(),
+                client.loop().getRandom().nextLong());
+        replicas = client.placement().listWriteTargets(key).stream()
+                .map(NodeInfo::endpoint)
+                .toList();
+    }
+
+    /** Returns the refusal of a value of {@code size} bytes, or null. */
+    public static @Nullable Failed findSizeExcess(long size) {
+        return size <= EntryHeader.MAX_VALUE_BYTES
+                ? null
+                : new Failed(
+                        ErrorCode.TOO_LARGE,
+                        "size=%d exceeds the limit of %d bytes for a cache entry"
+                                .formatted(size, EntryHeader.MAX_VALUE_BYTES));
+    }
+
+    /**
+     * Sends the next chunk, which the caller must not modify afterwards. Every chunk but the last has {@link
+     * EntryHeader#CHUNK_BYTES}, and only an empty value has an empty one. The next call follows a successful {@code callback}.
+     */
+    public void writeChunk(byte[] content, boolean isLast, Consumer<@Nullable Failed> callback) {
+        Failed refusal = replicas.isEmpty() ? NO_REPLICA : findSizeExcess(offset + content.length);
+        if (refusal == null) {
+            new ChunkWrite(content, isLast, offset == 0, callback).start();
+        } else {
+            callback.accept(refusal);
+        }
+    }
+
+    private final class ChunkWrite {
+        private final byte[] content;
+        private final boolean isLast;
+
+        /** Whether the write may begin again above a newer timestamp. Only once, since other writers may do the same. */
+        private final boolean mayRestart;
+
+        private final Consumer<@Nullable Failed> callback;
+        private final List<Endpoint> acknowledgers = new ArrayList<>();
+        private int pendingCount = replicas.size();
+        private @Nullable EntryHeader newerWrite;
+        private Failed failure = NO_REPLICA;
+        private EventLoop.@Nullable Timer stragglerTimer;
+        private boolean isFinished;
+
+        ChunkWrite(byte[] content, boolean isLast, boolean mayRestart, Consumer<@Nullable Failed> callback) {
+            this.content = content;
+            this.isLast = isLast;
+            this.mayRestart = mayRestart;
+            this.callback = callback;
+        }
+
+        void start() {
+            var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
+            var request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
+            for (Endpoint replica : replicas) {
+                client.transport()
+                        .sendRequest(
+                                replica,
+                                request.getLane(),
+                                request,
+                                TIMEOUT_NANOS,
+                                response -> handleResponse(replica, response));
+            }
+        }
+
+        private void handleResponse(Endpoint replica, Response response) {
+            if (isFinished) {
+                return;
+            }
+            pendingCount--;
+            if (response instanceof Response.Failure refusal) {
+                failure = new Failed(refusal.code(), refusal.message());
+            } else {
+                acknowledgers.add(replica);
+            }
+            if (response instanceof Response.Entry entry
+                    && (newerWrite == null || entry.header().isNewerThan(newerWrite.id()))) {
+                newerWrite = entry.header();
+            }
+            if (pendingCount == 0 || (isLast && acknowledgers.size() >= ReplicaSet.WRITE_QUORUM)) {
+                finish();
+            } else if (!acknowledgers.isEmpty() && stragglerTimer == null) {
+                stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
+            }
+        }
+
+        private void finish() {
+            isFinished = true;
+            if (stragglerTimer != null) {
+                stragglerTimer.cancel();
+            }
+            if (newerWrite != null && mayRestart) {
+                // The earlier write is of the same millisecond, or its writer's clock is ahead.
+                id = new EntryId(id.key(), newerWrite.id().timestampMillis() + 1, id.nonce());
+                new ChunkWrite(content, isLast, false, callback).start();
+                return;
+            }
+            replicas = acknowledgers;
+            offset += content.length;
+            callback.accept(acknowledgers.isEmpty() ? failure : null);
+        }
+    }
+}

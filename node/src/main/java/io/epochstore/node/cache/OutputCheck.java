@@ -1,0 +1,109 @@
+package io.epochstore.node.cache;
+
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.GetResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.admission.MemoryAccount;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.cache.OutputReferences.Listing;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.proto.ActionResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Decides whether every blob to which an action result refers is saved, also those inside its output directories. */
+final class OutputCheck {
+    private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
+    /** Bounds the memory of one listing, beyond what the budget allows. */
+    private static final long MAX_LISTING_BYTES = 64 << 20;
+
+    /** The encoded listing, and the messages and digests that are parsed from it. */
+    private static final int MEMORY_PER_LISTING_BYTE = 3;
+
+    private final EventLoop loop;
+    private final BlobService blobs;
+    private final MemoryAccount account;
+    private final Consumer<Boolean> callback;
+    private final Set<Digest> digests = new LinkedHashSet<>();
+    private final Set<Listing> knownListings = new HashSet<>();
+    private final Deque<Listing> unreadListings = new ArrayDeque<>();
+    private int pendingReadCount;
+    private boolean hasFailed;
+
+    /** Creates a check that reserves its memory in {@code account}, which the caller closes after {@code callback}. */
+    OutputCheck(EventLoop loop, BlobService blobs, MemoryAccount account, Consumer<Boolean> callback) {
+        this.loop = loop;
+        this.blobs = blobs;
+        this.account = account;
+        this.callback = callback;
+    }
+
+    void start(ActionResult result) {
+        addReferences(OutputReferences.fromResult(result));
+    }
+
+    private void addReferences(Optional<OutputReferences> references) {
+        hasFailed |= references.isEmpty();
+        references.ifPresent(found -> {
+            digests.addAll(found.digests());
+            found.listings().stream().filter(knownListings::add).forEach(unreadListings::add);
+        });
+        while (!hasFailed && pendingReadCount < MAX_CONCURRENT_READ_COUNT && !unreadListings.isEmpty()) {
+            readListing(unreadListings.removeFirst());
+        }
+        if (pendingReadCount > 0) {
+            return;
+        }
+        if (hasFailed) {
+            callback.accept(false);
+        } else {
+            checkDigests(List.copyOf(digests));
+        }
+    }
+
+    private void readListing(Listing listing) {
+        if (listing.size() > MAX_LISTING_BYTES || !account.tryReserve(MEMORY_PER_LISTING_BYTE * listing.size())) {
+            hasFailed = true;
+            return;
+        }
+        pendingReadCount++;
+        blobs.readBytes(listing.digest(), listing.size(), result -> {
+            if (result instanceof GetResult.Found found && found.size() == listing.size()) {
+                byte[] content = found.content();
+                loop.offload(() -> OutputReferences.fromListing(listing, content), this::finishRead);
+            } else {
+                loop.execute(() -> finishRead(Optional.empty()));
+            }
+        });
+    }
+
+    private void finishRead(Optional<OutputReferences> references) {
+        pendingReadCount--;
+        addReferences(references);
+    }
+
+    private void checkDigests(List<Digest> uncheckedDigests) {
+        if (uncheckedDigests.isEmpty()) {
+            callback.accept(true);
+            return;
+        }
+        int batchSize = Math.min(uncheckedDigests.size(), Limits.MAX_BATCH_DIGESTS);
+        blobs.findMissing(uncheckedDigests.subList(0, batchSize), Evidence.INDEX, result -> {
+            if (result instanceof ExistenceResult.Checked checked
+                    && checked.missing().isEmpty()) {
+                checkDigests(uncheckedDigests.subList(batchSize, uncheckedDigests.size()));
+            } else {
+                callback.accept(false);
+            }
+        });
+    }
+}

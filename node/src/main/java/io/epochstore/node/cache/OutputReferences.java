@@ -1,0 +1,89 @@
+package io.epochstore.node.cache;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochstore.core.Digest;
+import io.epochstore.reapi.SizedDigests;
+import io.epochstore.reapi.proto.ActionResult;
+import io.epochstore.reapi.proto.Directory;
+import io.epochstore.reapi.proto.OutputDirectory;
+import io.epochstore.reapi.proto.SizedDigest;
+import io.epochstore.reapi.proto.Tree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The blobs to which one message refers directly. The empty blob is omitted, since the Remote Execution API defines it as present.
+ * Each factory returns nothing if the message or one of its digests is malformed.
+ *
+ * @param digests includes those of {@code listings}
+ */
+record OutputReferences(List<Digest> digests, List<Listing> listings) {
+    /** A blob that refers to further blobs: a {@link Tree}, or else a {@link Directory}. */
+    record Listing(Digest digest, long size, boolean isTree) {}
+
+    private interface Collector {
+        void addReferences(OutputReferences references) throws InvalidProtocolBufferException;
+    }
+
+    static Optional<OutputReferences> fromResult(ActionResult result) {
+        return collectReferences(references -> references.addResult(result));
+    }
+
+    static Optional<OutputReferences> fromListing(Listing listing, byte[] content) {
+        return collectReferences(references -> {
+            if (listing.isTree()) {
+                Tree tree = Tree.parseFrom(content);
+                references.addFiles(tree.getRoot());
+                tree.getChildrenList().forEach(references::addFiles);
+            } else {
+                Directory directory = Directory.parseFrom(content);
+                references.addFiles(directory);
+                directory.getDirectoriesList().forEach(child -> references.addListing(child.getDigest(), false));
+            }
+        });
+    }
+
+    private static Optional<OutputReferences> collectReferences(Collector collector) {
+        var references = new OutputReferences(new ArrayList<>(), new ArrayList<>());
+        try {
+            collector.addReferences(references);
+            return Optional.of(references);
+        } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void addResult(ActionResult result) {
+        result.getOutputFilesList().forEach(file -> addBlob(file.getDigest()));
+        if (result.hasStdoutDigest()) {
+            addBlob(result.getStdoutDigest());
+        }
+        if (result.hasStderrDigest()) {
+            addBlob(result.getStderrDigest());
+        }
+        for (OutputDirectory directory : result.getOutputDirectoriesList()) {
+            if (directory.hasTreeDigest() || !directory.hasRootDirectoryDigest()) {
+                addListing(directory.getTreeDigest(), true);
+            }
+            if (directory.hasRootDirectoryDigest()) {
+                addListing(directory.getRootDirectoryDigest(), false);
+            }
+        }
+    }
+
+    private void addFiles(Directory directory) {
+        directory.getFilesList().forEach(file -> addBlob(file.getDigest()));
+    }
+
+    private void addListing(SizedDigest message, boolean isTree) {
+        if (addBlob(message)) {
+            listings.add(new Listing(digests.getLast(), message.getSizeBytes(), isTree));
+        }
+    }
+
+    private boolean addBlob(SizedDigest message) {
+        Digest digest = SizedDigests.parseDigest(message);
+        return !digest.equals(SizedDigests.EMPTY_DIGEST) && digests.add(digest);
+    }
+}

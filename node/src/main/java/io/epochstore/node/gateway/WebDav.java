@@ -1,0 +1,56 @@
+package io.epochstore.node.gateway;
+
+import io.epochstore.core.message.EntryHeader;
+import io.epochstore.http.HttpExchange;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** The part of WebDAV (RFC 4918) that sccache needs before it writes. Keys are flat, so every collection exists and is not listed. */
+final class WebDav {
+    static final HttpMethod PROPFIND = HttpMethod.valueOf("PROPFIND");
+    static final HttpMethod MKCOL = HttpMethod.valueOf("MKCOL");
+
+    private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[^\\w/%.~-]");
+
+    private WebDav() {}
+
+    static void handleMkcol(HttpExchange exchange) {
+        exchange.sendEmpty(HttpResponseStatus.CREATED);
+    }
+
+    static void sendCollection(HttpExchange exchange) {
+        sendProperties(exchange, "<D:resourcetype><D:collection/></D:resourcetype>", 0);
+    }
+
+    static void sendResource(HttpExchange exchange, EntryHeader header) {
+        sendProperties(
+                exchange,
+                "<D:resourcetype/><D:getcontentlength>%d</D:getcontentlength>".formatted(header.size()),
+                header.id().timestampMillis());
+    }
+
+    private static void sendProperties(HttpExchange exchange, String properties, long modifiedMillis) {
+        // Percent-encoding leaves no character of the client's that XML interprets.
+        String href = UNSAFE_CHARACTER
+                .matcher(exchange.getPath())
+                .replaceAll(match ->
+                        "%" + HexFormat.of().toHexDigits((byte) match.group().charAt(0)));
+        String modified = DateFormatter.format(Date.from(Instant.ofEpochMilli(modifiedMillis)));
+        String body = """
+                <?xml version="1.0" encoding="utf-8"?>
+                <D:multistatus xmlns:D="DAV:"><D:response><D:href>%s</D:href><D:propstat><D:prop>\
+                %s<D:getlastmodified>%s</D:getlastmodified>\
+                </D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response></D:multistatus>
+                """.formatted(href, properties, modified);
+        exchange.sendBytes(
+                HttpResponseStatus.MULTI_STATUS,
+                "application/xml; charset=utf-8",
+                body.getBytes(StandardCharsets.UTF_8));
+    }
+}
