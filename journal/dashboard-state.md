@@ -27,3 +27,17 @@ The page kept its last answer on the screen, and learned of a paused member only
 An answer lasts for its poll interval and 3 s more. The four documents expire separately, and all of them with the cluster's
 status, because the members and a long node list are polled less often. Before, one successful poll also hid the banner of
 another that was failing.
+
+## What a click may affect
+
+| Problem | Options | Chosen, and why |
+|---|---|---|
+| The `admin-read` token saw enabled actions | Probe with an invalid change and read the 403; a field in `/v1/cluster`; a route | `GET /v1/token`. It needs no ledger state, so a sign-in works on a stale member |
+| A filter hid selected nodes | Drop them from the selection; act on the visible ones; name them | Name them in the bar and the dialog. Collecting nodes over several searches is what the filter is for |
+| Escape during a submission hid its failure | Reopen the dialog on a failure; keep it open | Keep it open. A reopened dialog failed when the user had begun another action. Chromium closes a dialog at the second Escape whatever the page does, so the page reopens it on `close` too |
+| One tile stood for four stages of a maintenance | The node's state; whether it is safe to stop and silent | The latter. A stopped node is gray only while it is safe to stop, so one whose copies are needed again turns red |
+
+## The plot showed 6 of 15 writes a second
+
+Each node's rate over 2 to 2.5 s was rounded before the sum, so one write became 0. The API's integers are released, so the
+rates stay fractions inside the ledger and are rounded in JSON. Carrying each node's remainder would have been unbiased, but noisy.

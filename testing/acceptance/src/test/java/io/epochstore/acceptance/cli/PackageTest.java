@@ -27,6 +27,7 @@ class PackageTest {
         runProgram("tar", "-xzf", archive, "-C", installDirectory);
         File[] unpackedDirectories = installDirectory.toFile().listFiles();
         assertThat(unpackedDirectories).hasSize(1);
+        assertThat(MarkdownLinks.listDeadLinks(unpackedDirectories[0].toPath())).isEmpty();
         Path command = Files.createSymbolicLink(
                 scratchDirectory.resolve("epochstore"),
                 unpackedDirectories[0].toPath().resolve("bin/epochstore"));
