@@ -17,6 +17,7 @@ import io.epochstore.net.security.ServerSession;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -384,6 +385,7 @@ final class ClientConnection extends FramedConnection {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        CongestionControl.DEFAULT.prepareSocket(channel);
                         if (credentials != null) {
                             SslContext sslContext = credentials.getSslContext();
                             SslHandler sslHandler = sslContext.newHandler(
@@ -397,8 +399,10 @@ final class ClientConnection extends FramedConnection {
                 })
                 .localAddress(transport.getLocalAddress())
                 .connect(new InetSocketAddress(address, target.port()))
-                .addListener(future -> {
-                    if (!future.isSuccess()) {
+                .addListener((ChannelFuture future) -> {
+                    if (future.isSuccess()) {
+                        CongestionControl.DEFAULT.adaptToPeer(future.channel());
+                    } else {
                         // If it cannot create the socket, Netty calls this on its global executor.
                         loop.execute(() -> handleDisconnect(future.cause()));
                     }

@@ -3,11 +3,14 @@ package io.epochstore.net;
 import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +33,7 @@ public final class ServerSockets {
                 .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
         return new ServerBootstrap()
                 .group(loop)
-                .channel(NettyEventLoop.getServerChannelType())
+                .channelFactory((ChannelFactory<ServerChannel>) ServerSockets::createListener)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, acceptPolicy);
     }
@@ -59,5 +62,18 @@ public final class ServerSockets {
             throw new UncheckedIOException(message, new IOException(future.cause()));
         }
         return future.channel();
+    }
+
+    private static ServerChannel createListener() {
+        ServerChannel listener = new ReflectiveChannelFactory<>(NettyEventLoop.getServerChannelType()).newChannel();
+        CongestionControl.DEFAULT.prepareSocket(listener);
+        listener.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object channel) {
+                CongestionControl.DEFAULT.adaptToPeer((Channel) channel);
+                context.fireChannelRead(channel);
+            }
+        });
+        return listener;
     }
 }
