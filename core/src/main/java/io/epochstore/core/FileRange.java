@@ -1,6 +1,10 @@
 package io.epochstore.core;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCounted;
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,22 @@ public record FileRange(
         long position,
         int length,
         @Nullable Integer checksum) {
+    /** Returns {@code byteCount} bytes from {@code offset} of the range, in a direct buffer that the caller releases. */
+    public ByteBuf readBytes(int offset, int byteCount) throws IOException {
+        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(byteCount, byteCount);
+        try {
+            while (buffer.isWritable()) {
+                long nextPosition = position + offset + buffer.writerIndex();
+                if (buffer.writeBytes(channel, nextPosition, buffer.writableBytes()) < 0) {
+                    throw new EOFException("the file ends before position=" + nextPosition);
+                }
+            }
+            return buffer.retain();
+        } finally {
+            buffer.release();
+        }
+    }
+
     /** An encoding target that can take a range in place of its bytes. */
     public interface Sink {
         void writeRange(FileRange range);

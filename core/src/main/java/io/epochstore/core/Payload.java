@@ -3,7 +3,6 @@ package io.epochstore.core;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -85,14 +84,8 @@ public final class Payload {
         if (range == null) {
             return retain();
         }
-        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(length, length);
+        ByteBuf buffer = range.readBytes(0, length);
         try {
-            while (buffer.isWritable()) {
-                long position = range.position() + buffer.writerIndex();
-                if (buffer.writeBytes(range.channel(), position, buffer.writableBytes()) < 0) {
-                    throw new EOFException("the file ends before position=" + position);
-                }
-            }
             Payload content = new Payload(List.of(buffer));
             Integer expectedChecksum = range.checksum();
             if (expectedChecksum != null && expectedChecksum != content.computeChecksum()) {

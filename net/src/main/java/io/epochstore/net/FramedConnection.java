@@ -9,10 +9,12 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     /** What {@link #admitFrame} sees of a body, unless that is shorter: a request's timing and tag. */
     static final int HEAD_BYTES = Long.BYTES + 1;
+
+    private static final int MIN_REPORTED_BYTES = 1024;
 
     final NettyEventLoop loop;
 
@@ -58,6 +62,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     /** Called on the thread of {@code channel}, which has a {@link ReceiveAllocator}. */
     final void attachTo(Channel channel) {
         ChannelPipeline pipeline = channel.pipeline();
+        if (pipeline.get(SslHandler.class) != null) {
+            pipeline.addLast(new PieceWriter());
+        }
         if (loop.isInLoop()) {
             pipeline.addLast(this);
         } else {
@@ -353,13 +360,27 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             }
             // The head of a frame leaves in one system call with the direct buffer that holds its content.
             do {
-                ReferenceCounted buffer = relay != null ? output.removePart() : output.removeBuffer();
-                int byteCount = FrameQueue.countBytes(buffer);
-                flushedBytes += byteCount;
-                context.write(buffer).addListener(_ -> runOnLoop(() -> addUnsentBytes(-byteCount)));
+                flushedBytes += writeParts(context);
             } while (!output.isEmpty() && context.channel().isWritable());
             context.flush();
         }
+    }
+
+    /**
+     * Writes the next part, and returns the number of bytes. A frame's head counts as sent together with the content, since each
+     * completion on a socket thread wakes the loop.
+     */
+    private int writeParts(ChannelHandlerContext writeContext) {
+        int byteCount = 0;
+        ChannelFuture lastWrite;
+        do {
+            ReferenceCounted part = relay != null ? output.removePart() : output.removeBuffer();
+            byteCount += FrameQueue.countBytes(part);
+            lastWrite = writeContext.write(part);
+        } while (byteCount < MIN_REPORTED_BYTES && !output.isEmpty());
+        int sentBytes = byteCount;
+        lastWrite.addListener(_ -> runOnLoop(() -> addUnsentBytes(-sentBytes)));
+        return byteCount;
     }
 
     private void runOnLoop(Runnable task) {

@@ -9,8 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.netty.channel.DefaultFileRegion;
-import io.netty.channel.FileRegion;
 import io.netty.util.ReferenceCounted;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,18 +52,8 @@ final class SplicingBuffer extends UnpooledHeapByteBuf implements FileRange.Sink
 
     @Override
     public void writeRange(FileRange range) {
-        splices.add(new Splice(writerIndex(), () -> createRegion(range)));
+        splices.add(new Splice(writerIndex(), () -> new RangeRegion(range)));
         splicedByteCount += range.length();
-    }
-
-    private static FileRegion createRegion(FileRange range) {
-        range.channelReferences().retain();
-        return new DefaultFileRegion(range.channel(), range.position(), range.length()) {
-            @Override
-            protected void deallocate() {
-                range.channelReferences().release();
-            }
-        };
     }
 
     private ByteBuf addSplice(ByteBuf bytes) {

@@ -40,7 +40,7 @@ final class BlobReader {
     private final BlobVerifier verifier;
     private final QueueShedder shedder = new QueueShedder(TARGET_DELAY_NANOS);
     private long queuedBytes;
-    private volatile boolean usesFileRanges;
+    private volatile boolean usesVerifiedRanges;
 
     BlobReader(StoreContext context, SegmentHandles handles, BlobVerifier verifier) {
         this.context = context;
@@ -49,7 +49,7 @@ final class BlobReader {
     }
 
     void enableFileRanges() {
-        usesFileRanges = true;
+        usesVerifiedRanges = true;
     }
 
     void readBlob(Digest digest, long offset, int maxLength, boolean shouldVerify, Consumer<ReadResult> callback) {
@@ -149,7 +149,7 @@ final class BlobReader {
 
     /** Answers on the loop if the segment is open and the bytes are cached, since that touches none of them. */
     private boolean tryLendFileRange(RangeRead read, Consumer<ReadResult> callback) {
-        DiskFile file = usesFileRanges ? handles.findFile(read.copy().segmentId()) : null;
+        DiskFile file = handles.findFile(read.copy().segmentId());
         ReadResult.Found found = file == null ? null : read.findFileRange(context.format(), file);
         if (found != null) {
             lendResult(found, callback);
@@ -199,7 +199,8 @@ final class BlobReader {
     }
 
     private ReadResult.@Nullable Found readRange(DiskFile file, RangeRead read) throws IOException {
-        ReadResult.Found range = usesFileRanges ? read.findFileRange(context.format(), file) : null;
+        ReadResult.Found range =
+                usesVerifiedRanges || !read.shouldVerify() ? read.findFileRange(context.format(), file) : null;
         return range != null ? range : read.readContent(context.format(), file);
     }
 }
