@@ -59,3 +59,49 @@ partial reads first allocated their whole record on the node's heap, which was 7
   computes the checksum. That was not measured again.
 - **Receiving into aligned buffers** is not built. The Java time of the writers, which includes the copy, is 0.19 ms for each MiB and copy, about a tenth of a
   node's work. Each 64-byte record header shifts the alignment, so the framing would have to know a chunk's file position.
+
+## Packet pacing
+
+The following figures are from 8-vCPU AMD EPYC guests of a busy host, with 3 nodes on 2 CPUs. A cluster's figures are consecutive runs of
+2 s, and its variants ran one after the other, not alternating.
+
+A C program showed that the kernel's default congestion control, BBR, was over half of the floor, probably for its pacing timers. Large
+folios were the first guess: a file cached by 2 MiB writes cost 366 µs against 370 with BBR, and 128 against 145 with CUBIC.
+
+| 1 MiB over loopback | Server CPU (µs) | Client CPU (ms) |
+|---|---|---|
+| `sendfile` in C, BBR | 319; 261; 356 | 0.96; 1.12; 1.07 |
+| The same with Reno, alternating | 112; 124; 147 | 0.90; 0.91; 0.92 |
+| `pread` and `send` in C, Reno, alternating | 522; 468; 584 | 0.83; 0.84; 0.91 |
+| GET, BBR | 601; 559; 500 | 1.53; 1.52; 1.46 |
+| GET, Reno | 395; 470; 433; 423; 391; 358 | 1.34 to 1.53 |
+| The same, an hour later | 368; 368; 355 | 1.37; 1.41; 1.30 |
+| **... with one completion for a frame's head and content** | 362; 360; 313 | 1.35; 1.36; 1.34 |
+| ... and sockets on the node's loop, with the pooled allocator in the client | 358; 333; 309 | 1.41; 1.34; 1.30 |
+| ... or hashing on the client's loop, which lost a fifth of the rate | 439; 410; 426 | 1.28; 1.24; 1.28 |
+
+Where BBR is the default, sockets now begin with Reno, and return to BBR if the handshake took over 1 ms. Reno should be slower under packet
+loss and fill a bottleneck's queue. Neither cost was measured, nor the effect on small blobs. `-Depochstore.tcp.keepBbr=true` keeps BBR.
+
+In the client's profile SHA-256 is 49%, receiving 20% and the benchmark's comparison 10%.
+
+## TLS in pieces
+
+The guests' kernel has no TLS. Encrypting from a mapped file was not built, since a read error would then crash the process. The socket
+thread instead reads, encrypts and sends 256 KiB at a time. Sizes of 128 KiB to 1 MiB, one encryption call for each piece and the pooled allocator
+could not be told apart on a host that withheld 30% of the CPU time. Encryption takes about 0.15 ms, so the floor is about 0.65 ms.
+
+| Server CPU, ms | Before | With Reno and pieces, whose own gain is not isolated |
+|---|---|---|
+| 1 MiB with TLS | 1.58; 1.41; 1.29 | 1.26; 1.13; 1.26 |
+| 64 KiB; the second cluster lost much more time to the host | 0.072; 0.069; 0.068 | 0.069; 0.080; 0.081 |
+| 300 KiB | 0.188; 0.180; 0.166 | 0.155; 0.154; 0.147 |
+| 5 MiB | 3.0; 2.8; 2.4 | 2.4; 2.4; 2.2 |
+| 100 MiB | 47; 47; 49 | 38; 39; 38 |
+
+A blob above 1 MiB opens its file for each chunk. The threads that do so and close it take a fifth of the node's time.
+
+## Uncached reads
+
+With 2,000 blobs of 1 MiB, 507 MiB of page cache and 4 server CPUs, the cluster served 1,409, 1,387 and 1,407 GET/s at 2.0 ms each. It read about
+1,270 MiB/s from a device that gave 1,617 to direct reads, which is 79%. No remedy was measured.
