@@ -8,13 +8,13 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReportRule;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,15 +121,17 @@ final class PartitionSync {
      * cover, the former holders follow: they may have the only reachable copies.
      */
     private static List<NodeInfo> listSourceNodes(ClusterMap map, Assignment assignment) {
-        boolean hasCover = CoverRule.coversPreviousSets(
-                map,
-                assignment,
-                nodeId -> assignment.isAssignedTo(nodeId) && map.getNode(nodeId).health() == NodeHealth.UP);
-        return Stream.concat(
-                        assignment.listAssignedNodeIds().stream(),
-                        hasCover ? Stream.empty() : assignment.formerHolderIds().stream())
-                .map(map::getNode)
-                .toList();
+        List<NodeInfo> nodes = new ArrayList<>();
+        assignment.listAssignedNodeIds().forEach(nodeId -> nodes.add(map.getNode(nodeId)));
+        if (!assignment.formerHolderIds().isEmpty()
+                && !CoverRule.coversPreviousSets(
+                        map,
+                        assignment,
+                        nodeId -> assignment.isAssignedTo(nodeId)
+                                && map.getNode(nodeId).health() == NodeHealth.UP)) {
+            assignment.formerHolderIds().forEach(nodeId -> nodes.add(map.getNode(nodeId)));
+        }
+        return nodes;
     }
 
     private void updateSources() {
