@@ -1,5 +1,8 @@
 package io.epochstore.net;
 
+import java.security.SecureRandom;
+
+
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.EventLoop;
@@ -53,6 +56,7 @@ import org.slf4j.LoggerFactory;
  * elsewhere. Timers have sub-millisecond resolution with epoll. Tasks that arrive after {@link #close} are dropped.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private static final SecureRandom SECURE_RANDOM = new SecureRandom();
     private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
     private static final int WORKER_THREAD_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
@@ -216,6 +220,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long readWallClockMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getSecureRandom() {
+        return SECURE_RANDOM;
     }
 
     @Override

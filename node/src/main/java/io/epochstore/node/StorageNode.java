@@ -1,5 +1,8 @@
 package io.epochstore.node;
 
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
@@ -90,7 +93,7 @@ public final class StorageNode implements RequestHandler {
     private long activeIncarnation;
     private volatile long reportedEpoch;
 
-    public StorageNode(NodeConfig config, EventLoop loop, Transport transport, BlobStore store, Suspicion suspicion) {
+    public StorageNode(NodeConfig config, EventLoop loop, Transport transport, ProbeSocket probeSocket, BlobStore store, Suspicion suspicion) {
         this.config = config;
         view = new LocalView(loop);
         context = new NodeContext(loop, transport, store, view, suspicion);
@@ -100,7 +103,7 @@ public final class StorageNode implements RequestHandler {
         var directory = new LedgerDirectory(config.ledgerSeeds());
         persister = new ViewPersister(context, directory, config.version());
         mapWatcher = new MapWatcher(context, directory);
-        majorityCheck = new MajorityCheck(context, directory, mapWatcher);
+        majorityCheck = new MajorityCheck(context, directory, mapWatcher, probeSocket);
         lease = new LeaseKeeper(context, majorityCheck);
         mapAnnouncer = new MapAnnouncer(context, config.profile().endpoint(), majorityCheck);
         heartbeats = new HeartbeatSender(context, directory, mapWatcher, majorityCheck, new HeartbeatSource());

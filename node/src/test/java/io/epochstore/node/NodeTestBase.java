@@ -1,5 +1,8 @@
 package io.epochstore.node;
 
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +110,7 @@ public abstract class NodeTestBase {
                 new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
                 loop,
                 transport,
+                new ProbeSocket(transport),
                 store,
                 Suspicion.NONE);
         node.setFatalErrorHandler(cause -> {

@@ -96,7 +96,8 @@ public final class ScriptedLedger {
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
                         probeSpacingMicros,
-                        findLossEpoch(probe.nodeId()));
+                        findLossEpoch(probe.nodeId()),
+ null);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
                 yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);

@@ -1,5 +1,8 @@
 package io.epochstore.core.message;
 
+import io.epochstore.core.codec.Since;
+
+
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.Payload;
@@ -190,6 +193,8 @@ public sealed interface Response {
      *     may be from an old disk
      * @param minSpacingMicros the least time between two probes of one node
      * @param minWriteEpoch the sender's {@code lossEpoch} in the map of {@code epoch}
+     * @param key authenticates the member's answers to the sender's datagram probes while its membership is {@code
+     *     membership}; null if its map lacks the sender
      */
     @Tag(32)
     record ProbeAck(
@@ -199,6 +204,7 @@ public sealed interface Response {
             long appliedIndex,
             long lastLogIndex,
             int minSpacingMicros,
-            long minWriteEpoch)
+            long minWriteEpoch,
+            @Since(2) @Nullable ProbeKey key)
             implements Response {}
 }

@@ -20,6 +20,9 @@ public interface EventLoop extends Executor {
 
     RandomGenerator getRandom();
 
+    /** Returns a source that no other process can predict, for keys and nonces. */
+    RandomGenerator getSecureRandom();
+
     /** Runs {@code task} on the loop, after the I/O events of the present iteration, in submission order. */
     @Override
     void execute(Runnable task);

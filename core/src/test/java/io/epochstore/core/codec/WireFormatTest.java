@@ -1,5 +1,8 @@
 package io.epochstore.core.codec;
 
+import io.epochstore.core.probe.ProbeMessage;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,7 +41,7 @@ class WireFormatTest {
     }
 
     static List<Format> listFormats() {
-        return Stream.of(Request.class, Response.class, ClusterMap.class, MapDelta.class)
+        return Stream.of(Request.class, Response.class, ClusterMap.class, MapDelta.class, ProbeMessage.class)
                 .flatMap(root -> {
                     Codec<Object> codec = Codecs.deriveUntyped(root, ProcessVersion.CURRENT.maxVersion());
                     return SampleValues.listRecordTypes(root).stream().map(type -> new Format(type, codec));

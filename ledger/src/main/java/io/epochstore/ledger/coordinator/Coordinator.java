@@ -1,5 +1,10 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
@@ -38,13 +43,11 @@ public final class Coordinator implements RequestHandler, LogListener {
     /** For what no event announces: free space, backfill counters, and commands whose outcome was unknown. */
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final int MIN_PROBE_SPACING_MICROS = 1000;
-    private static final int MAX_PROBE_SPACING_MICROS = 100_000;
-
     private final CoordinatorConfig config;
     private final EventLoop loop;
     private final LocalLedger ledger;
     private final MapPublisher publisher;
+    private final ProbeResponder probes;
     private final HeartbeatTable heartbeats;
     private final MovedBytesRecorder movedBytes;
     private final Registrar registrar;
@@ -57,7 +60,6 @@ public final class Coordinator implements RequestHandler, LogListener {
 
     private RepairBudget repairBudget = RepairBudget.divideRates(Settings.DEFAULTS, List.of());
     private long lastTickNanos;
-    private int probeSpacingMicros = MIN_PROBE_SPACING_MICROS;
     private boolean wasLeader;
     private boolean isInitializing;
 
@@ -66,6 +68,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         this.loop = loop;
         ledger = new LocalLedger(loop, log);
         publisher = new MapPublisher(loop);
+        probes = new ProbeResponder(loop, ledger);
         heartbeats = new HeartbeatTable(loop);
         movedBytes = new MovedBytesRecorder(ledger, heartbeats);
         registrar = new Registrar(loop, transport, ledger, movedBytes);
@@ -83,7 +86,18 @@ public final class Coordinator implements RequestHandler, LogListener {
         loop.scheduleRepeating(TICK_NANOS, this::runTick);
         loop.scheduleRepeating(REVIEW_NANOS, () -> {
             movedBytes.recordCounters();
+            probes.removeKeysOfAbsentNodes();
             placement.requestPlan();
+        });
+    }
+
+    /** Answers the majority probes that arrive at {@code datagrams}, which has the address of the RPC port. */
+    public void serveDatagrams(DatagramTransport datagrams) {
+        var socket = new ProbeSocket(datagrams);
+        socket.setProbeReceiver(message -> {
+            if (message instanceof ProbeMessage.Batch batch) {
+                probes.answerBatch(batch, socket);
+            }
         });
     }
 
@@ -94,7 +108,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
         switch (request) {
-            case LedgerRequest.ProbeMajority probe -> responder.accept(createProbeAck(probe));
+            case LedgerRequest.ProbeMajority probe -> responder.accept(probes.answerProbe(probe));
             case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
             case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
             case LedgerRequest.Register register -> registrar.handleRegister(register, responder);
@@ -105,44 +119,16 @@ public final class Coordinator implements RequestHandler, LogListener {
         }
     }
 
-    private Response createProbeAck(LedgerRequest.ProbeMajority probe) {
-        NodeInfo node = ledger.getMap().findNode(probe.nodeId());
-        LogStatus status = ledger.getStatus();
-        return new Response.ProbeAck(
-                status.memberName(),
-                status.membership(),
-                getReportedEpoch(status),
-                ledger.getAppliedIndex(),
-                status.lastLogIndex(),
-                probeSpacingMicros,
-                node == null ? 0 : node.lossEpoch());
-    }
-
-    /** Returns the spacing at which nodes that each probe a bare majority send a member {@code majority_probe_rate}. */
-    private int computeProbeSpacingMicros() {
-        long memberCount = Math.max(1, ledger.getStatus().membership().voters().size());
-        long probeCount = heartbeats.getNodeCount() * (memberCount / 2 + 1);
-        long rate = Math.max(1, ledger.getMap().settings().getValue(Setting.MAJORITY_PROBE_RATE));
-        return Math.clamp(
-                TimeUnit.SECONDS.toMicros(probeCount) / memberCount / rate,
-                MIN_PROBE_SPACING_MICROS,
-                MAX_PROBE_SPACING_MICROS);
-    }
-
     private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat) {
         LogStatus status = ledger.getStatus();
         if (heartbeats.recordHeartbeat(heartbeat) && status.isLeader()) {
             reports.addReports(heartbeat);
         }
         return new Response.HeartbeatAck(
-                getReportedEpoch(status),
+                ledger.getReportedEpoch(status),
                 status.isLeader(),
                 status.membership().version(),
                 repairBudget.getRate(heartbeat.statistics()));
-    }
-
-    private long getReportedEpoch(LogStatus status) {
-        return status.isCaughtUp() ? ledger.getState().getEpoch() : 0;
     }
 
     @Override
@@ -179,7 +165,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         }
         ledger.convertVersion1();
         publisher.answerDuePolls();
-        probeSpacingMicros = computeProbeSpacingMicros();
+        probes.updateSpacing(heartbeats.getNodeCount());
         NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();
         reachabilityProbe.sendDuePings(observations);
         failureDetector.evaluateNodes(observations);

@@ -45,6 +45,11 @@ final class LocalLedger {
         state = newState;
     }
 
+    /** Returns the epoch, or 0 until the member has caught up after its start. */
+    long getReportedEpoch(LogStatus status) {
+        return status.isCaughtUp() ? state.getEpoch() : 0;
+    }
+
     LogStatus getStatus() {
         return log.getStatus();
     }

@@ -1,5 +1,8 @@
 package io.epochstore.ledger.process;
 
+import io.epochstore.net.NettyDatagramTransport;
+
+
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.process.ResourceStack;
@@ -94,6 +97,8 @@ public final class LedgerProcess implements AutoCloseable {
             nodeReports.observeRequest(request);
             coordinator.handleRequest(request, responder);
         }));
+        var datagrams = resources.addResource(NettyDatagramTransport.start(coordinatorLoop, rpcConfig));
+        coordinatorLoop.execute(() -> coordinator.serveDatagrams(datagrams));
         resources.addResource(new HttpServer(
                 adminAddress,
                 credentials == null ? null : credentials::getHttpsContext,

@@ -119,6 +119,7 @@ public final class Caller {
         return switch (request) {
             case LedgerRequest.Register register ->
                 register.profile().endpoint().name();
+            case LedgerRequest.ProbeMajority probe -> nodeNames.apply(probe.nodeId());
             case LedgerRequest.Heartbeat heartbeat -> nodeNames.apply(heartbeat.nodeId());
             case SyncRequest.PullLogs pull -> nodeNames.apply(pull.pullerId());
             case SyncRequest.AnnounceLogs announcement -> nodeNames.apply(announcement.sourceId());

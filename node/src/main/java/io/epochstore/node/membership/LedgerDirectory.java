@@ -1,5 +1,8 @@
 package io.epochstore.node.membership;
 
+import org.jspecify.annotations.Nullable;
+
+
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.List;
@@ -35,6 +38,12 @@ public final class LedgerDirectory {
     /** Returns the members, or the seeds until the membership is known. */
     List<Endpoint> listMembers() {
         return members;
+    }
+
+    /** Returns the element {@code index} of {@link #listMembers}, or null. */
+    @Nullable
+    Endpoint findMember(int index) {
+        return index >= 0 && index < members.size() ? members.get(index) : null;
     }
 
     /** Returns the members, and the seeds at other addresses, which may have replaced them. */

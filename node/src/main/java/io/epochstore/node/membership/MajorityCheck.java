@@ -1,5 +1,9 @@
 package io.epochstore.node.membership;
 
+import java.util.function.LongSupplier;
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
@@ -21,13 +25,13 @@ import org.slf4j.LoggerFactory;
  * same answers are the linearizable read of the epoch that P6 needs.
  *
  * <p>Probes are numbered. A waiter needs a number that no probe had when it arrived, and one probe serves every waiter
- * before it. Each member has at most one probe in flight, so a silent member costs nothing. A probe goes to a bare
- * majority, in rotation, and to the other members only if that has not answered within the spacing.
+ * before it. Writes and clients' reads use datagrams ({@link DatagramProber}), and RPC ({@link RpcProber}) while those fail.
+ * Lease renewals use RPC, which keeps the keys of the datagrams current, and datagrams while that fails. See {@code
+ * journal/majority-check.md}.
  */
 public final class MajorityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(MajorityCheck.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_WAITERS = 65_536;
 
     /** Told whether the majority answered in time. */
@@ -38,38 +42,31 @@ public final class MajorityCheck {
     private record WriteWaiter(long sequence, long arrivalNanos, Callback callback) {}
 
     private final NodeContext context;
-    private final LedgerDirectory directory;
-    private final MapWatcher mapWatcher;
     private final ProbedMembers members;
     private final Deque<WriteWaiter> writeWaiters = new ArrayDeque<>();
     private final EpochReads clientReads;
     private final EpochReads backgroundReads;
     private final BatchPacer pacer;
+    private final RpcProber rpcProber;
+    private final DatagramProber datagramProber;
 
     /** The writes that have arrived since the last probe. */
     private int unprobedWriteCount;
 
     private long lastSequence;
     private long requiredSequence;
-    private int nextMemberIndex;
-    private long nextSendNanos;
-    private long spacingNanos;
-    private boolean isSendScheduled;
     private boolean isExpiryScheduled;
     private boolean isMajorityUnreachable;
 
-    private ProbeMajority probe = new ProbeMajority(0);
-    private long minWriteEpoch;
-
-    public MajorityCheck(NodeContext context, LedgerDirectory directory, MapWatcher mapWatcher) {
+    public MajorityCheck(NodeContext context, LedgerDirectory directory, MapWatcher mapWatcher, ProbeSocket socket) {
         this.context = context;
-        this.directory = directory;
-        this.mapWatcher = mapWatcher;
-        this.members = new ProbedMembers(directory);
-        this.clientReads = new EpochReads(members);
-        this.backgroundReads = new EpochReads(members);
-        this.pacer = new BatchPacer(context.loop(), this::sendProbes);
-        this.nextSendNanos = context.loop().readNanos();
+        members = new ProbedMembers(directory, mapWatcher);
+        clientReads = new EpochReads(members);
+        backgroundReads = new EpochReads(members);
+        pacer = new BatchPacer(context.loop(), this::sendProbe);
+        var listener = new Listener();
+        rpcProber = new RpcProber(context, directory, members, listener, this::isMajorityUnreachable);
+        datagramProber = new DatagramProber(context, directory, members, socket, listener);
     }
 
     /** Whether the latest check failed. The node then stores nothing, and keeps probing. */
@@ -84,7 +81,7 @@ public final class MajorityCheck {
 
     /** Returns the lowest epoch in which the node may still acknowledge a write, by all answers so far. */
     public long getMinWriteEpoch() {
-        return minWriteEpoch;
+        return members.getMinWriteEpoch();
     }
 
     public void awaitMajority(long arrivalNanos, Callback callback) {
@@ -98,135 +95,69 @@ public final class MajorityCheck {
 
     /** Passes to {@code callback} an epoch that is at least every epoch committed before this call, or 0. */
     public void readFreshEpoch(LongConsumer callback) {
-        startRead(clientReads, callback);
+        startRead(clientReads, this::requestProbe, callback);
+        pacer.requestBatch(getPacedCount());
     }
 
     /** As {@link #readFreshEpoch}, but repeats its probe only a few times a second while a log entry is not applied. */
     void readEpochInBackground(LongConsumer callback) {
-        startRead(backgroundReads, callback);
+        startRead(backgroundReads, this::requestRpcProbe, callback);
     }
 
-    private void startRead(EpochReads reads, LongConsumer callback) {
+    private void startRead(EpochReads reads, LongSupplier probeRequest, LongConsumer callback) {
         if (isMajorityUnreachable || reads.getCount() >= MAX_WAITERS) {
             callback.accept(0);
         } else {
-            reads.addRead(requestProbe(), context.loop().readNanos(), callback);
-            scheduleSend();
+            reads.addRead(probeRequest.getAsLong(), context.loop().readNanos(), callback);
         }
     }
 
-    /** Starts a check unless one is in progress, to learn the membership and whether a majority is reachable. */
+    /** Probes over RPC, to learn the membership and whether a majority is reachable. */
     public void refresh() {
+        long sequence = requestRpcProbe();
         if (writeWaiters.isEmpty()) {
-            writeWaiters.addLast(new WriteWaiter(requestProbe(), context.loop().readNanos(), hasMajority -> {}));
+            writeWaiters.addLast(new WriteWaiter(sequence, context.loop().readNanos(), hasMajority -> {}));
         }
     }
 
+    /** Returns a sequence that no probe has yet, and has such a probe sent after the present task. */
     private long requestProbe() {
         requiredSequence = lastSequence + 1;
-        scheduleSend();
-        if (!isExpiryScheduled) {
-            isExpiryScheduled = true;
-            context.loop().schedule(TIMEOUT_NANOS / 4, this::expireWaiters);
-        }
+        pacer.requestBatch(getPacedCount());
+        scheduleExpiry();
         return requiredSequence;
     }
 
-    /** Writes also wait for a paced sync, so pacing their probes adds little latency. Clients' reads are not paced. */
-    private boolean isPaced() {
-        return clientReads.isEmpty() && !pacer.isDue(unprobedWriteCount);
-    }
-
-    private void scheduleSend() {
-        if (isSendScheduled) {
-            return;
-        }
-        if (isPaced()) {
-            pacer.requestBatch(unprobedWriteCount);
-            return;
-        }
-        isSendScheduled = true;
-        context.loop().schedule(Math.max(0, nextSendNanos - context.loop().readNanos()), () -> {
-            isSendScheduled = false;
-            sendProbes();
-        });
-    }
-
-    private void sendProbes() {
-        if (!hasWaiters()) {
-            return;
-        }
-        if (isPaced() || context.loop().readNanos() - nextSendNanos < 0) {
-            scheduleSend();
-            return;
-        }
+    private long requestRpcProbe() {
         long sequence = lastSequence + 1;
-        List<Endpoint> endpoints = isMajorityUnreachable ? directory.listMembersAndSeeds() : directory.listMembers();
-        nextMemberIndex++;
-        for (int offset = 0; offset < endpoints.size(); offset++) {
-            Endpoint endpoint = endpoints.get(Math.floorMod(nextMemberIndex + offset, endpoints.size()));
-            Member member = members.getMember(endpoint);
-            if (member.isBusy || member.sentSequence >= requiredSequence) {
-                continue;
-            }
-            if (!isMajorityUnreachable && members.isMajority(probed -> probed.sentSequence == sequence)) {
-                scheduleSend(); // Asks the other members if these have not answered by then.
-                return;
-            }
-            sendProbe(endpoint, member, sequence);
-        }
+        rpcProber.requestProbe(sequence);
+        scheduleExpiry();
+        return sequence;
     }
 
-    private void sendProbe(Endpoint endpoint, Member member, long sequence) {
-        member.isBusy = true;
-        member.sentSequence = sequence;
-        lastSequence = sequence;
-        if (unprobedWriteCount > 0) {
-            pacer.recordBatch(unprobedWriteCount);
-            unprobedWriteCount = 0;
-        }
-        nextSendNanos = context.loop().readNanos() + spacingNanos;
-        if (probe.nodeId() != context.view().getNodeId()) {
-            probe = new ProbeMajority(context.view().getNodeId());
-        }
-        context.transport()
-                .sendRequest(
-                        endpoint,
-                        Lane.INTERACTIVE,
-                        probe,
-                        TIMEOUT_NANOS / 2,
-                        response -> handleResponse(endpoint, member, response));
+    /** Writes also wait for a paced sync, so pacing their probes adds little latency. A client's read makes a probe due. */
+    private int getPacedCount() {
+        return clientReads.isEmpty() ? unprobedWriteCount : Integer.MAX_VALUE;
     }
 
-    private void handleResponse(Endpoint endpoint, Member member, Response response) {
-        if (!(response instanceof ProbeAck ack)) {
-            member.sentSequence = 0;
-            context.loop().schedule(FAILURE_BACKOFF_NANOS, () -> {
-                member.isBusy = false;
-                scheduleSend();
-            });
+    private void sendProbe() {
+        if (!hasWaiters() || members.isAnswered(requiredSequence)) {
             return;
         }
-        member.isBusy = false;
-        member.lastAck = ack;
-        // Until it has caught up, a process may have an empty or old disk, and so may not be a voter at all.
-        if (ack.epoch() > 0 && ack.memberName().equals(endpoint.name())) {
-            member.ackedSequence = member.sentSequence;
-            minWriteEpoch = Math.max(minWriteEpoch, ack.minWriteEpoch());
+        if (!pacer.isDue(getPacedCount())) {
+            pacer.requestBatch(getPacedCount());
+            return;
         }
-        spacingNanos = TimeUnit.MICROSECONDS.toNanos(ack.minSpacingMicros());
-        mapWatcher.observeEpoch(ack.epoch(), endpoint);
-        if (!ack.membership().equals(directory.getMembership()) && members.updateMembership()) {
-            scheduleSend();
+        datagramProber.requestProbe(requiredSequence);
+        if (!datagramProber.isWorking()) {
+            rpcProber.requestProbe(requiredSequence);
         }
-        completeWriteWaiters();
-        backgroundReads.completeReads();
-        clientReads.completeReads();
-        if (!clientReads.isEmpty() && members.isAnswered(requiredSequence)) {
-            requestProbe(); // An entry is between append and apply.
-        }
-        if (member.sentSequence < requiredSequence) {
-            scheduleSend();
+    }
+
+    private void scheduleExpiry() {
+        if (!isExpiryScheduled) {
+            isExpiryScheduled = true;
+            context.loop().schedule(TIMEOUT_NANOS / 4, this::expireWaiters);
         }
     }
 
@@ -272,6 +203,41 @@ public final class MajorityCheck {
                     isUnreachable
                             ? "cannot reach the ledger's majority; refusing writes"
                             : "reached the ledger's majority");
+        }
+    }
+
+    private final class Listener implements ProbeListener {
+        @Override
+        public long startProbe() {
+            if (unprobedWriteCount > 0) {
+                pacer.recordBatch(unprobedWriteCount);
+                unprobedWriteCount = 0;
+            }
+            return ++lastSequence;
+        }
+
+        @Override
+        public void handleAnswers() {
+            completeWriteWaiters();
+            backgroundReads.completeReads();
+            clientReads.completeReads();
+            if (!clientReads.isEmpty() && members.isAnswered(requiredSequence)) {
+                requestProbe(); // An entry is between append and apply.
+            }
+        }
+
+        @Override
+        public void handleDatagramTimeout() {
+            // The RPC probe also replaces keys that are no longer valid.
+            long sequence = requestRpcProbe();
+            if (hasWaiters()) {
+                datagramProber.requestProbe(sequence);
+            }
+        }
+
+        @Override
+        public void handleMembershipChange() {
+            datagramProber.discardPlan();
         }
     }
 }

@@ -1,30 +1,67 @@
 package io.epochstore.node.membership;
 
+import io.epochstore.core.message.ProbeKey;
+import io.epochstore.core.probe.ProbeSigner;
+
+
 import io.epochstore.core.message.LedgerMembership;
-import io.epochstore.core.message.Response.ProbeAck;
+import io.epochstore.core.probe.ProbeMessage.LogProgress;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The latest probe of each ledger member and its answer, and what a majority of those answers proves. */
+/** The latest answer of each ledger member, over RPC or as a datagram, and what a majority of those answers proves. */
 final class ProbedMembers {
     /** The probes of one member. */
     static final class Member {
-        long sentSequence;
-        long ackedSequence;
-        boolean isBusy;
+        /** The highest sequence that the member has answered, on either path. */
+        private long ackedSequence;
 
+        /** From the answer to {@link #ackedSequence}. */
+        private @Nullable LogProgress progress;
+
+        long datagramSequence;
+        long rpcSentSequence;
+        long rpcAckedSequence;
+        boolean isBusy;
+        LedgerMembership membership = LedgerDirectory.UNKNOWN_MEMBERSHIP;
+
+        /** Has the key that came with {@link #membership}. */
         @Nullable
-        ProbeAck lastAck;
+        ProbeSigner signer;
+
+        void setKey(@Nullable ProbeKey key) {
+            if (signer == null || !signer.getKey().equals(key)) {
+                signer = key == null ? null : new ProbeSigner(key);
+            }
+        }
     }
 
     private final LedgerDirectory directory;
+    private final MapWatcher mapWatcher;
     private final Map<Endpoint, Member> members = new LinkedHashMap<>();
+    private long minWriteEpoch;
 
-    ProbedMembers(LedgerDirectory directory) {
+    ProbedMembers(LedgerDirectory directory, MapWatcher mapWatcher) {
         this.directory = directory;
+        this.mapWatcher = mapWatcher;
+    }
+
+    long getMinWriteEpoch() {
+        return minWriteEpoch;
+    }
+
+    /** Records the authentic answer of a member that has caught up. Answers may arrive in any order. */
+    void recordAnswer(Endpoint endpoint, long sequence, LogProgress progress, long answeredMinWriteEpoch) {
+        Member member = members.get(endpoint);
+        if (member != null && sequence > member.ackedSequence) {
+            member.ackedSequence = sequence;
+            member.progress = progress;
+        }
+        minWriteEpoch = Math.max(minWriteEpoch, answeredMinWriteEpoch);
+        mapWatcher.observeEpoch(progress.epoch(), endpoint);
     }
 
     Member getMember(Endpoint endpoint) {
@@ -50,12 +87,11 @@ final class ProbedMembers {
     long findCommitBound(long sequence) {
         long bound = Long.MAX_VALUE;
         for (Member candidate : members.values()) {
-            long index = candidate.lastAck == null ? Long.MAX_VALUE : candidate.lastAck.lastLogIndex();
+            long index = candidate.progress == null ? Long.MAX_VALUE : candidate.progress.lastLogIndex();
             if (index < bound
                     && isMajority(member -> member.ackedSequence >= sequence
-                            && member.lastAck != null
-                            && member.lastAck.epoch() > 0
-                            && member.lastAck.lastLogIndex() <= index)) {
+                            && member.progress != null
+                            && member.progress.lastLogIndex() <= index)) {
                 bound = index;
             }
         }
@@ -65,9 +101,8 @@ final class ProbedMembers {
     /** Returns the epoch of a member that has applied the entry {@code index}, or 0. */
     long findAppliedEpoch(long index) {
         for (Member member : members.values()) {
-            ProbeAck ack = member.lastAck;
-            if (ack != null && ack.epoch() > 0 && ack.appliedIndex() >= index) {
-                return ack.epoch();
+            if (member.progress != null && member.progress.appliedIndex() >= index) {
+                return member.progress.epoch();
             }
         }
         return 0;
@@ -81,8 +116,8 @@ final class ProbedMembers {
     boolean updateMembership() {
         LedgerMembership newest = LedgerDirectory.UNKNOWN_MEMBERSHIP;
         for (Member member : members.values()) {
-            if (member.lastAck != null && member.lastAck.membership().version() >= newest.version()) {
-                newest = member.lastAck.membership();
+            if (!member.membership.voters().isEmpty() && member.membership.version() >= newest.version()) {
+                newest = member.membership;
             }
         }
         if (newest.voters().isEmpty() || newest.equals(directory.getMembership())) {

@@ -1,5 +1,8 @@
 package io.epochstore.node.process;
 
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -48,9 +51,10 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             Consumer<ClusterMap> mapListener,
             Consumer<StopCause> fatalErrorHandler) {
         loop.execute(() -> {
+            var socket = new ProbeSocket(datagrams);
             Gossip gossip =
-                    new Gossip(config.clusterId(), config.profile().endpoint().name(), loop, datagrams);
-            StorageNode node = new StorageNode(config, loop, transport, store, gossip);
+                    new Gossip(config.clusterId(), config.profile().endpoint().name(), loop, socket);
+            StorageNode node = new StorageNode(config, loop, transport, socket, store, gossip);
             node.setFatalErrorHandler(fatalErrorHandler);
             node.addMapListener(gossip::adoptMap);
             node.addMapListener(mapListener);

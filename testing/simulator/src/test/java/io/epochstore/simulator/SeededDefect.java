@@ -12,6 +12,8 @@ enum SeededDefect {
             "acknowledgment.accept(WriteResult.OK); return _ -> {};"),
     NO_FSYNC("store.ActiveSegment", "file.write(position, parts); file.sync();", "file.write(position, parts);"),
     NO_MAJORITY_CHECK("node.replica.WriteAcknowledger", "if (lease.useWriteLease())", "if (true)"),
+    LATE_ANSWER_COUNTS_FOR_NEWEST_PROBE(
+            "node.membership.DatagramProber", "endpoint, sent.sequence,", "endpoint, sentSequence,"),
     ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
             "client.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
     NOT_FOUND_FROM_ONE_REPLICA(

@@ -87,6 +87,11 @@ public final class SimulatedLoop implements EventLoop {
     }
 
     @Override
+    public RandomGenerator getSecureRandom() {
+        return random;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return random;
     }

@@ -76,6 +76,18 @@ public final class SimulatedNetwork {
         observers.add(observer);
     }
 
+    public void removeObserver(NetworkObserver observer) {
+        observers.remove(observer);
+    }
+
+    /** Delivers {@code payload} whatever the partitions, as a device beside {@code target} could. */
+    public void injectDatagram(Endpoint target, byte[] payload) {
+        SimulatedTransport transport = findTransport(target);
+        if (transport != null) {
+            transport.injectDatagram(payload);
+        }
+    }
+
     /** Drops what {@code source} sends to {@code target} from now on, responses included. */
     public void blockLink(Endpoint source, Endpoint target) {
         blockedLinks.add(new Link(source, target));

@@ -62,6 +62,7 @@ public final class SimulatedTransport implements Transport, DatagramTransport {
             throw new IllegalArgumentException(
                     "payload has %d bytes, expected at most %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
         }
+        network.listObservers().forEach(observer -> observer.observeDatagram(endpoint, target, payload));
         SimulatedTransport peer = network.findTransport(target);
         if (peer != null && !loop.isKilled()) {
             network.transmit(endpoint, peer.endpoint, payload, peer.loop, () -> peer.datagramReceiver.accept(payload));
@@ -86,6 +87,10 @@ public final class SimulatedTransport implements Transport, DatagramTransport {
                     null,
                     () -> server.acceptCall(new Source(processId, lane), target, call));
         }
+    }
+
+    void injectDatagram(byte[] payload) {
+        loop.execute(() -> datagramReceiver.accept(payload));
     }
 
     private void acceptCall(Source source, Endpoint target, SimulatedCall call) {

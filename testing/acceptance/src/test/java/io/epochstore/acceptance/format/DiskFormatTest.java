@@ -1,5 +1,9 @@
 package io.epochstore.acceptance.format;
 
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import static io.epochstore.acceptance.format.DiskFormatArchive.MEMBER_NAME;
 import static io.epochstore.acceptance.format.DiskFormatArchive.NODE_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +49,13 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskFormatTest {
     /** Drops every request, since the addresses in the archive belong to no process. */
     private static final Transport NO_NETWORK = (_, _, _, _, _) -> {};
+    private static final DatagramTransport NO_DATAGRAMS = new DatagramTransport() {
+        @Override
+        public void sendDatagram(Endpoint target, byte[] payload) {}
+
+        @Override
+        public void setReceiver(Consumer<byte[]> receiver) {}
+    };
 
     private final CompletableFuture<Object> uncaughtException = new CompletableFuture<>();
     private final NettyEventLoop loop = new NettyEventLoop("format-test", uncaughtException::completeExceptionally);
@@ -112,7 +123,7 @@ class DiskFormatTest {
             ClusterMap storedMap = awaitResult(callback -> {
                 var config =
                         new NodeConfig(map.clusterId(), self.profile(), List.of(new Endpoint("ledger", "none", 1)));
-                var node = new StorageNode(config, loop, NO_NETWORK, store, Suspicion.NONE);
+                var node = new StorageNode(config, loop, NO_NETWORK, new ProbeSocket(NO_DATAGRAMS), store, Suspicion.NONE);
                 node.start();
                 callback.accept(node.findMap());
             });

@@ -40,6 +40,7 @@ class FormatLayoutTest {
             "core.map.MapDelta",
             "core.message.Request",
             "core.message.Response",
+            "core.probe.ProbeMessage",
             "ledger.admin.Change",
             "ledger.admin.Change$Reply",
             "ledger.raft.ratis.CommandEntry$Envelope",

@@ -1,5 +1,11 @@
 package io.epochstore.simulator.check;
 
+import java.util.Objects;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
+import java.util.UUID;
+
+
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -25,6 +31,8 @@ import java.util.function.Predicate;
 final class MessageChecker implements NetworkObserver, ClusterListener {
     private record Link(Endpoint node, Endpoint member) {}
 
+    private record Nonce(Endpoint node, long sendNanos) {}
+
     static final long MAX_LEASE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Cluster cluster;
@@ -32,6 +40,7 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
     private final KnownHolders knownHolders;
     private final Map<StorageMachine, Long> reportedEpochs = new HashMap<>();
     private final Map<Link, Long> probeNanos = new HashMap<>();
+    private final Map<UUID, Nonce> nonces = new HashMap<>();
 
     /** For each machine, when it adopted each epoch as a registered node. */
     private final Map<StorageMachine, NavigableMap<Long, Long>> adoptionNanos = new HashMap<>();
@@ -49,6 +58,27 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         adoptionNanos
                 .computeIfAbsent(machine, _ -> new TreeMap<>())
                 .putIfAbsent(epoch, cluster.environment.readNanos());
+    }
+
+    /** A datagram answer counts for the process that first sent its nonce, as of that time. */
+    @Override
+    public void observeDatagram(Endpoint source, Endpoint target, byte[] payload) {
+        switch (ProbeSocket.decodeMessage(payload)) {
+            case ProbeMessage.Probe probe -> recordNonce(source, probe);
+            case ProbeMessage.Batch batch -> batch.probes().forEach(probe -> recordNonce(source, probe));
+            case ProbeMessage.BatchAnswer answer -> {
+                for (ProbeMessage.Proof proof : answer.proofs()) {
+                    Nonce nonce = Objects.requireNonNull(nonces.get(proof.nonce()));
+                    probeNanos.merge(new Link(nonce.node, source), nonce.sendNanos, Math::max);
+                }
+            }
+            case ProbeMessage.MajorityAnswer _ -> cluster.environment.countPath("node.relayed_probe");
+            case null -> {}
+        }
+    }
+
+    private void recordNonce(Endpoint source, ProbeMessage.Probe probe) {
+        nonces.putIfAbsent(probe.nonce(), new Nonce(source, cluster.environment.readNanos()));
     }
 
     @Override

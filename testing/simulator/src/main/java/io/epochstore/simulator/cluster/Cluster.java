@@ -63,7 +63,7 @@ public final class Cluster {
     /** Starts a storage node on a new machine. The names are A, B, C and so on. */
     public StorageMachine addMachine() {
         int index = nameCount++;
-        String name = Character.toString('A' + index);
+        String name = index < 26 ? Character.toString('A' + index) : "N" + index;
         StorageMachine machine = createMachine(createEndpoint(name), "rack" + index % shape.rackCount());
         machine.start();
         return machine;

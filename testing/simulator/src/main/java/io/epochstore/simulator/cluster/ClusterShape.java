@@ -20,7 +20,9 @@ public record ClusterShape(
                 .withValue("repair_delay", environment.pickElement(List.of("1s", "4s", "10m")))
                 .withValue("scrub_rate", environment.pickElement(List.of("0", "8MiB")))
                 .withValue("maintenance_timeout", environment.pickElement(List.of("4s", "1h")))
-                .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")));
+                .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")))
+                // At the low rate, two nodes relay the probes of all others.
+                .withValue("majority_probe_rate", environment.pickElement(List.of("40000", "40000", "500")));
         boolean isLarge = environment.drawChance(0.02);
         return new ClusterShape(
                 isLarge ? random.nextInt(8, 16) : random.nextInt(minNodeCount, 7),

@@ -151,6 +151,7 @@ public final class LedgerMember {
             SimulatedTransport transport = environment.network.attach(endpoint, loop);
             coordinator = new Coordinator(config, loop, transport, this);
             transport.setRequestHandler(coordinator);
+            coordinator.serveDatagrams(transport);
             if (log.getCommitIndex() > 0 && environment.drawChance(0.7)) {
                 appliedIndex = environment.random.nextInt(log.getCommitIndex()) + 1;
                 lastLogIndex = appliedIndex;

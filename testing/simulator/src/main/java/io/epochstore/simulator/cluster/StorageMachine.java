@@ -1,5 +1,8 @@
 package io.epochstore.simulator.cluster;
 
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
@@ -141,12 +144,14 @@ public final class StorageMachine {
             return;
         }
         SimulatedTransport transport = environment.network.attach(getEndpoint(), loop);
-        Gossip gossip = new Gossip(config.clusterId(), getName(), loop, transport);
+        var socket = new ProbeSocket(transport);
+        Gossip gossip = new Gossip(config.clusterId(), getName(), loop, socket);
         StorageNode node = new StorageNode(
                 new NodeConfig(
                         config.clusterId(), config.profile(), config.ledgerSeeds(), config.cacheBytes(), release),
                 loop,
                 transport,
+                socket,
                 new DeletionInterceptor(cluster, this, store).createProxy(),
                 gossip);
         process = new NodeProcess(loop, store, node);

@@ -97,6 +97,9 @@ public final class FaultInjector {
             case PARTITION -> network.partitionRandomly(false);
             case ONE_WAY_PARTITION -> network.partitionRandomly(true);
             case BLOCK_RPC_PORT -> network.blockRpcPort(victim);
+            case CUT_LEDGER_LINKS -> network.cutLedgerLinks(target.listCurrentMembers());
+            case DROP_PROBE_DATAGRAMS -> network.dropProbeDatagrams();
+            case REPLAY_PROBE_DATAGRAMS -> network.replayProbeDatagrams();
             case UNRELIABLE_NETWORK -> network.degradeNetwork();
             case HOLD_OLD_MAP -> network.holdOldMaps();
             case DROP_SYNC -> network.dropSyncRequests(victim);

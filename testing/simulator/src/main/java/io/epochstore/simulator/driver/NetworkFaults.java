@@ -1,5 +1,10 @@
 package io.epochstore.simulator.driver;
 
+import io.epochstore.testkit.NetworkObserver;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
+
+
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -58,6 +63,46 @@ final class NetworkFaults {
         all.addAll(cluster.log.listEndpoints());
         all.addAll(clients);
         return separateSide(environment.pickElements(all, environment.random.nextInt(1, all.size())), isOneWay);
+    }
+
+    /** Some of {@code machines} lose their links to the ledger, in one or both directions, and still reach their peers. */
+    Runnable cutLedgerLinks(List<StorageMachine> machines) {
+        List<Endpoint> nodes = environment.pickElements(machines, environment.random.nextInt(1, 4)).stream()
+                .map(StorageMachine::getEndpoint)
+                .toList();
+        List<Endpoint> members = cluster.log.listEndpoints();
+        boolean isOutboundCut = environment.drawChance(0.7);
+        boolean isInboundCut = !isOutboundCut || environment.drawChance(0.6);
+        return network.blockLinks(
+                (source, target) -> (isOutboundCut && nodes.contains(source) && members.contains(target))
+                        || (isInboundCut && members.contains(source) && nodes.contains(target)));
+    }
+
+    Runnable dropProbeDatagrams() {
+        double probability = environment.pickElement(List.of(0.05, 0.5, 1.0));
+        return environment.addFilter((_, _, message) -> message instanceof byte[] payload
+                && ProbeSocket.decodeMessage(payload) != null
+                && environment.drawChance(probability));
+    }
+
+    /** Delivers each probe datagram again, up to 10 s later and across any partition, to its target and to a random node. */
+    Runnable replayProbeDatagrams() {
+        var recorder = new NetworkObserver() {
+            @Override
+            public void observeDatagram(Endpoint source, Endpoint target, byte[] payload) {
+                ProbeMessage message = ProbeSocket.decodeMessage(payload);
+                // A replayed request causes further datagrams, so only some are replayed.
+                boolean isRequest = message instanceof ProbeMessage.Probe || message instanceof ProbeMessage.Batch;
+                if (message != null && environment.drawChance(isRequest ? 0.05 : 1)) {
+                    environment.scheduler.schedule(environment.drawNanos(1, 10_000), () -> {
+                        network.injectDatagram(target, payload);
+                        network.injectDatagram(environment.pickElement(cluster.listNodeEndpoints()), payload);
+                    });
+                }
+            }
+        };
+        network.addObserver(recorder);
+        return () -> network.removeObserver(recorder);
     }
 
     Runnable degradeNetwork() {

@@ -1,0 +1,47 @@
+package io.epochstore.node.membership;
+
+import io.epochstore.core.map.ClusterMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.settings.Setting;
+import java.util.concurrent.TimeUnit;
+
+
+/**
+ * Which nodes relay probes, as each node computes it from its map. There are as many relays as can each send a batch to one
+ * member more than a majority every 1.8 ms, within {@code majority_probe_rate}. In a cluster of up to that size, every node is its own relay.
+ *
+ * @param relayIds empty if no node is {@code UP}
+ * @param ownRelayId the relay of this node's group
+ * @param spacingNanos the least time between a relay's batches
+ */
+record RelayPlan(List<Integer> relayIds, int ownRelayId, long spacingNanos) {
+    private static final double BATCH_SPACING_SECONDS = 0.0018;
+
+    /** A second relay can take over from a failed one, however low the rate is. */
+    private static final int MIN_RELAY_COUNT = 2;
+
+    private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    static RelayPlan computePlan(ClusterMap map, int ownId, int memberCount) {
+        List<Integer> nodeIds = map.nodes().stream()
+                .filter(node -> node.health() == NodeHealth.UP && node.state() != NodeState.RETIRED)
+                .map(NodeInfo::id)
+                .toList();
+        long memberRate = Math.max(1, map.settings().getValue(Setting.MAJORITY_PROBE_RATE));
+        double batchRate = (double) memberRate * memberCount / Math.min(memberCount, memberCount / 2 + 2);
+        double affordableCount = batchRate * BATCH_SPACING_SECONDS;
+        int relayCount = Math.min(nodeIds.size(), Math.max(MIN_RELAY_COUNT, (int) affordableCount));
+        List<Integer> relayIds = IntStream.range(0, relayCount)
+                .mapToObj(index -> nodeIds.get(Math.ceilDiv(index * nodeIds.size(), relayCount)))
+                .toList();
+        int ownIndex = nodeIds.indexOf(ownId);
+        return new RelayPlan(
+                relayIds,
+                ownIndex < 0 ? ownId : relayIds.get(ownIndex * relayCount / nodeIds.size()),
+                Math.min((long) (TimeUnit.SECONDS.toNanos(relayCount) / batchRate), MAX_SPACING_NANOS));
+    }
+}
