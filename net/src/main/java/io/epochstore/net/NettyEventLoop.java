@@ -1,8 +1,5 @@
 package io.epochstore.net;
 
-import java.security.SecureRandom;
-
-
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.runtime.EventLoop;
@@ -27,6 +24,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

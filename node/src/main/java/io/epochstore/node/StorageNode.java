@@ -1,8 +1,5 @@
 package io.epochstore.node;
 
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
@@ -17,6 +14,7 @@ import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
@@ -93,7 +91,13 @@ public final class StorageNode implements RequestHandler {
     private long activeIncarnation;
     private volatile long reportedEpoch;
 
-    public StorageNode(NodeConfig config, EventLoop loop, Transport transport, ProbeSocket probeSocket, BlobStore store, Suspicion suspicion) {
+    public StorageNode(
+            NodeConfig config,
+            EventLoop loop,
+            Transport transport,
+            ProbeSocket probeSocket,
+            BlobStore store,
+            Suspicion suspicion) {
         this.config = config;
         view = new LocalView(loop);
         context = new NodeContext(loop, transport, store, view, suspicion);

@@ -1,8 +1,5 @@
 package io.epochstore.node;
 
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +12,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;

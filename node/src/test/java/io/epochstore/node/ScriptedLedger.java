@@ -97,7 +97,7 @@ public final class ScriptedLedger {
                         getEpoch() + unappliedEntryCount,
                         probeSpacingMicros,
                         findLossEpoch(probe.nodeId()),
- null);
+                        null);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
                 yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);

@@ -1,8 +1,5 @@
 package io.epochstore.core.message;
 
-import io.epochstore.core.codec.Since;
-
-
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.Payload;

@@ -1,10 +1,9 @@
 package io.epochstore.core.probe;
 
 import io.epochstore.core.Digest;
-import java.util.List;
 import io.epochstore.core.codec.Tag;
+import java.util.List;
 import java.util.UUID;
-
 
 /**
  * A datagram of the majority check (P9). A storage node sends a {@link Probe} to a relay, which sends the probes of several

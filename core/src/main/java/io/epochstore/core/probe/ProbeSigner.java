@@ -1,17 +1,15 @@
 package io.epochstore.core.probe;
 
-import java.nio.ByteBuffer;
 import io.epochstore.core.Digest;
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import java.security.MessageDigest;
 import io.epochstore.core.message.ProbeKey;
-import javax.crypto.spec.SecretKeySpec;
-
-
 import io.epochstore.core.probe.ProbeMessage.LogProgress;
 import io.epochstore.core.probe.ProbeMessage.Probe;
 import io.epochstore.core.probe.ProbeMessage.Proof;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** Creates and verifies proofs with the HMAC-SHA256 key that one ledger member shares with one storage node. */
 public final class ProbeSigner {

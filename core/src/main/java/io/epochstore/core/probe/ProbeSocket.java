@@ -1,16 +1,15 @@
 package io.epochstore.core.probe;
 
+import io.epochstore.core.codec.DecodeException;
+import io.epochstore.core.codec.VersionedCodec;
+import io.epochstore.core.runtime.DatagramTransport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import io.epochstore.core.runtime.DatagramTransport;
-import io.epochstore.core.codec.DecodeException;
-import io.epochstore.core.runtime.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.core.codec.VersionedCodec;
-
 
 /**
  * Sends and receives {@link ProbeMessage}s on a UDP socket, and is the transport for that socket's other datagrams. A probe

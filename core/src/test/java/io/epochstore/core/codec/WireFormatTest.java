@@ -1,8 +1,5 @@
 package io.epochstore.core.codec;
 
-import io.epochstore.core.probe.ProbeMessage;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +11,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.probe.ProbeMessage;
 import io.epochstore.core.version.ProcessVersion;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,20 +1,16 @@
 package io.epochstore.ledger.coordinator;
 
-import io.epochstore.core.runtime.DatagramTransport;
-import io.epochstore.core.probe.ProbeMessage;
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.map.MapDelta;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.EventLoop;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;

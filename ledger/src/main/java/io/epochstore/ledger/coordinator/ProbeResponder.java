@@ -1,30 +1,28 @@
 package io.epochstore.ledger.coordinator;
 
-import java.util.ArrayList;
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.EventLoop;
-import java.util.HashMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest;
-import java.util.List;
-import java.util.Map;
-import io.epochstore.core.map.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import io.epochstore.core.message.ProbeKey;
-import io.epochstore.core.probe.ProbeSigner;
-import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.settings.Setting;
-import java.util.concurrent.TimeUnit;
-
-
 import io.epochstore.core.probe.ProbeMessage.Batch;
 import io.epochstore.core.probe.ProbeMessage.BatchAnswer;
 import io.epochstore.core.probe.ProbeMessage.LogProgress;
 import io.epochstore.core.probe.ProbeMessage.Probe;
 import io.epochstore.core.probe.ProbeMessage.Proof;
+import io.epochstore.core.probe.ProbeSigner;
+import io.epochstore.core.probe.ProbeSocket;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.log.LogStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P9: answers the storage nodes' probes, at once and from memory. The answer to an RPC probe has the membership, and the key

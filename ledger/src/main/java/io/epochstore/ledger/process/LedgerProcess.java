@@ -1,8 +1,5 @@
 package io.epochstore.ledger.process;
 
-import io.epochstore.net.NettyDatagramTransport;
-
-
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.process.ResourceStack;
@@ -24,6 +21,7 @@ import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.storage.MemberDirectory;
 import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.net.ListenPolicy;
+import io.epochstore.net.NettyDatagramTransport;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;

@@ -1,23 +1,21 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.runtime.Endpoint;
-import java.util.List;
 import io.epochstore.core.map.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import io.epochstore.core.probe.ProbeMessage;
-import io.epochstore.core.probe.ProbeSocket;
-import java.util.random.RandomGenerator;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-
-
 import io.epochstore.core.probe.ProbeMessage.Batch;
 import io.epochstore.core.probe.ProbeMessage.BatchAnswer;
 import io.epochstore.core.probe.ProbeMessage.MajorityAnswer;
 import io.epochstore.core.probe.ProbeMessage.MemberAnswer;
 import io.epochstore.core.probe.ProbeMessage.Probe;
+import io.epochstore.core.probe.ProbeSocket;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.membership.ProbedMembers.Member;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this node's probes as datagrams, several at a time, through a {@link ProbeRelay}: its own, or that of a peer. After a
@@ -168,7 +166,8 @@ final class DatagramProber implements ProbeRelay.Link {
         if (member.signer == null || !member.signer.isAuthentic(sent.probe, answer.progress(), answer.proof())) {
             return;
         }
-        members.recordAnswer(endpoint, sent.sequence, answer.progress(), answer.proof().minWriteEpoch());
+        members.recordAnswer(
+                endpoint, sent.sequence, answer.progress(), answer.proof().minWriteEpoch());
         member.datagramSequence = Math.max(member.datagramSequence, sent.sequence);
         if (members.isMajority(probed -> probed.datagramSequence >= sent.sequence)) {
             completeProbe(sent);

@@ -1,12 +1,10 @@
 package io.epochstore.node.membership;
 
-import org.jspecify.annotations.Nullable;
-
-
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a node knows of the ledger's members. */
 public final class LedgerDirectory {

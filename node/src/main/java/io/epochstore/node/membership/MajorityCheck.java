@@ -1,22 +1,14 @@
 package io.epochstore.node.membership;
 
-import java.util.function.LongSupplier;
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
-import io.epochstore.core.message.Response.ProbeAck;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.runtime.BatchPacer;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Lane;
-import io.epochstore.node.membership.ProbedMembers.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

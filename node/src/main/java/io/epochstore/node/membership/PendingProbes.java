@@ -1,11 +1,10 @@
 package io.epochstore.node.membership;
 
-import java.util.function.Consumer;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
-
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Datagram requests that wait for an answer, with a timeout that follows the round trip as in RFC 6298. A request that has

@@ -1,25 +1,23 @@
 package io.epochstore.node.membership;
 
-import java.util.ArrayList;
-import io.epochstore.core.runtime.Endpoint;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import io.epochstore.core.probe.ProbeMessage;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-
-
 import io.epochstore.core.probe.ProbeMessage.Batch;
 import io.epochstore.core.probe.ProbeMessage.BatchAnswer;
 import io.epochstore.core.probe.ProbeMessage.MajorityAnswer;
 import io.epochstore.core.probe.ProbeMessage.MemberAnswer;
 import io.epochstore.core.probe.ProbeMessage.Probe;
 import io.epochstore.core.probe.ProbeMessage.Proof;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the datagram probes of this node and its peers to the ledger's members in batches, and returns to each node the answers

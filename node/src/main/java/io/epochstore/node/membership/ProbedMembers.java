@@ -1,11 +1,9 @@
 package io.epochstore.node.membership;
 
-import io.epochstore.core.message.ProbeKey;
-import io.epochstore.core.probe.ProbeSigner;
-
-
 import io.epochstore.core.message.LedgerMembership;
+import io.epochstore.core.message.ProbeKey;
 import io.epochstore.core.probe.ProbeMessage.LogProgress;
+import io.epochstore.core.probe.ProbeSigner;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.LinkedHashMap;
 import java.util.Map;

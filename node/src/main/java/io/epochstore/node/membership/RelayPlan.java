@@ -1,14 +1,13 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.settings.Setting;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-
+import java.util.stream.IntStream;
 
 /**
  * Which nodes relay probes, as each node computes it from its map. There are as many relays as can each send a batch to one

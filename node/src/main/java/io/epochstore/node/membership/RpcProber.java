@@ -1,17 +1,15 @@
 package io.epochstore.node.membership;
 
-import java.util.function.BooleanSupplier;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.runtime.Lane;
-import java.util.List;
-import io.epochstore.core.message.Response;
-import java.util.concurrent.TimeUnit;
-
-
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.ProbeAck;
 import io.epochstore.core.probe.ProbeMessage.LogProgress;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.ProbedMembers.Member;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends probes over the connections to the members, whose answers also have the membership and the keys for datagram probes.

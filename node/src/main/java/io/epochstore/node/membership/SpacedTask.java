@@ -2,7 +2,6 @@ package io.epochstore.node.membership;
 
 import io.epochstore.core.runtime.EventLoop;
 
-
 /** Runs a task on request, but not before the time to which it has been deferred. Requests that wait share one run. */
 final class SpacedTask {
     private final EventLoop loop;

@@ -1,14 +1,12 @@
 package io.epochstore.node.process;
 
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.DatagramTransport;

@@ -1,38 +1,35 @@
 package io.epochstore.simulator;
 
-import java.util.function.Function;
-import io.epochstore.core.message.Request;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.epochstore.simulator.cluster.Cluster;
-import io.epochstore.core.map.ClusterMap;
-import io.epochstore.simulator.cluster.ClusterShape;
-import java.util.Collections;
 import io.epochstore.core.Digest;
-import java.time.Duration;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
-import java.util.stream.IntStream;
-import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.message.LedgerRequest;
-import java.util.List;
-import io.epochstore.testkit.NetworkConditions;
 import io.epochstore.core.message.ProbeKey;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.probe.ProbeMessage;
 import io.epochstore.core.probe.ProbeSigner;
 import io.epochstore.core.probe.ProbeSocket;
-import io.epochstore.core.message.Response;
-import io.epochstore.core.settings.Settings;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import io.epochstore.core.rpc.Transport;
-import static org.assertj.core.api.Assertions.assertThat;
-
-
-import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.ClusterShape;
+import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.testkit.NetworkConditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /**
  * The cost of P9 and its behavior under faults, in simulated time. The cluster is a model of 1,000 nodes: {@code
@@ -133,7 +130,8 @@ class MajorityCheckTest {
         });
         runWrites();
         environment.network.partition(cluster.listNodeEndpoints(), members);
-        environment.scheduler.schedule(MAX_ADDED_NANOS, () -> List.copyOf(replays).forEach(Runnable::run));
+        environment.scheduler.schedule(
+                MAX_ADDED_NANOS, () -> List.copyOf(replays).forEach(Runnable::run));
 
         assertRefusesWrites();
     }
@@ -183,7 +181,8 @@ class MajorityCheckTest {
         memberMessageCount = 0;
         int expectedCount = failures.size() + NODE_COUNT * WRITES_PER_NODE_SECOND;
         for (int index = 0; index < NODE_COUNT * WRITES_PER_NODE_SECOND; index++) {
-            environment.scheduler.schedule(environment.random.nextLong(TimeUnit.SECONDS.toNanos(1)), () -> sendRequest(requestFactory));
+            environment.scheduler.schedule(
+                    environment.random.nextLong(TimeUnit.SECONDS.toNanos(1)), () -> sendRequest(requestFactory));
         }
         simulation.waitUntil(
                 "all writes are answered",

@@ -33,7 +33,7 @@ class RandomRunTest {
                 .contains(
                         "node.release",
                         "node.fresh_epoch_read",
-"node.relayed_probe",
+                        "node.relayed_probe",
                         "node.refusal.STALE_EPOCH",
                         "node.refusal.NO_QUORUM",
                         "node.refusal.NO_SPACE",

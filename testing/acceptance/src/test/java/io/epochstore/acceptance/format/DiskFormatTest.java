@@ -1,9 +1,5 @@
 package io.epochstore.acceptance.format;
 
-import io.epochstore.core.runtime.DatagramTransport;
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import static io.epochstore.acceptance.format.DiskFormatArchive.MEMBER_NAME;
 import static io.epochstore.acceptance.format.DiskFormatArchive.NODE_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +9,9 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.raft.ratis.OfflineLog;
 import io.epochstore.ledger.raft.rpc.MemberClient;
@@ -49,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskFormatTest {
     /** Drops every request, since the addresses in the archive belong to no process. */
     private static final Transport NO_NETWORK = (_, _, _, _, _) -> {};
+
     private static final DatagramTransport NO_DATAGRAMS = new DatagramTransport() {
         @Override
         public void sendDatagram(Endpoint target, byte[] payload) {}
@@ -123,7 +122,8 @@ class DiskFormatTest {
             ClusterMap storedMap = awaitResult(callback -> {
                 var config =
                         new NodeConfig(map.clusterId(), self.profile(), List.of(new Endpoint("ledger", "none", 1)));
-                var node = new StorageNode(config, loop, NO_NETWORK, new ProbeSocket(NO_DATAGRAMS), store, Suspicion.NONE);
+                var node =
+                        new StorageNode(config, loop, NO_NETWORK, new ProbeSocket(NO_DATAGRAMS), store, Suspicion.NONE);
                 node.start();
                 callback.accept(node.findMap());
             });

@@ -1,11 +1,5 @@
 package io.epochstore.simulator.check;
 
-import java.util.Objects;
-import io.epochstore.core.probe.ProbeMessage;
-import io.epochstore.core.probe.ProbeSocket;
-import java.util.UUID;
-
-
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -14,6 +8,8 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterListener;
@@ -23,7 +19,9 @@ import io.epochstore.testkit.NetworkObserver;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 

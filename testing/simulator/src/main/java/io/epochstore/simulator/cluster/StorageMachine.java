@@ -1,9 +1,7 @@
 package io.epochstore.simulator.cluster;
 
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.Digest;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.StorageNode;

@@ -1,19 +1,17 @@
 package io.epochstore.simulator.driver;
 
-import io.epochstore.testkit.NetworkObserver;
-import io.epochstore.core.probe.ProbeMessage;
-import io.epochstore.core.probe.ProbeSocket;
-
-
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.probe.ProbeMessage;
+import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.NetworkConditions;
+import io.epochstore.testkit.NetworkObserver;
 import io.epochstore.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;

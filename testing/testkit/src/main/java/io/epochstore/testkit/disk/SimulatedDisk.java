@@ -33,6 +33,7 @@ public final class SimulatedDisk implements Disk {
     /** The files at one instant, as a copy of the directory would have them. */
     public static final class Snapshot {
         private final Map<String, FileContent> contents = new TreeMap<>();
+        private final Set<String> directoryNames = new TreeSet<>();
         private final byte[] lockRecord;
 
         private Snapshot(byte[] lockRecord) {
@@ -120,11 +121,14 @@ public final class SimulatedDisk implements Disk {
         Snapshot snapshot = new Snapshot(lockRecord);
         files.forEach(
                 (name, inode) -> snapshot.contents.put(name, inode.getContent().copy()));
+        snapshot.directoryNames.addAll(directoryNames);
         return snapshot;
     }
 
     /** Ends the process, and replaces all files by copies of those in {@code snapshot}, which may be of another disk. */
     public void restoreSnapshot(Snapshot snapshot) {
+        directoryNames.clear();
+        directoryNames.addAll(snapshot.directoryNames);
         files.clear();
         snapshot.contents.forEach((name, content) -> files.put(name, new Inode(content)));
         durableFiles.clear();
