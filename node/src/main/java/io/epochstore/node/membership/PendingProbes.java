@@ -2,6 +2,7 @@ package io.epochstore.node.membership;
 
 import io.epochstore.core.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,7 @@ final class PendingProbes<K, V> {
         scheduleTimer();
     }
 
-    private long getOldestAgeNanos(LinkedHashMap<K, Entry<K, V>> entries) {
+    private long getOldestAgeNanos(SequencedMap<K, Entry<K, V>> entries) {
         return loop.readNanos() - entries.firstEntry().getValue().sendNanos;
     }
 }
