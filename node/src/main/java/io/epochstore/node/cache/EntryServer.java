@@ -2,6 +2,7 @@ package io.epochstore.node.cache;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.Deadline;
+import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.PayloadCarrier;
@@ -18,8 +19,6 @@ import java.util.function.Supplier;
 public final class EntryServer implements RequestHandler {
     /** A stalled disk then holds little of the memory that the RPC server needs for blobs. */
     private static final int MAX_PENDING_BYTES = 32 << 20;
-
-    private static final int MIN_REQUEST_BYTES = 4 << 10;
 
     private final EventLoop loop;
     private final EntryStore store;
@@ -86,8 +85,11 @@ public final class EntryServer implements RequestHandler {
     }
 
     private static int estimateBytes(EntryRequest request) {
-        return request instanceof EntryRequest.WriteEntryChunk chunk
-                ? Math.max(MIN_REQUEST_BYTES, chunk.payload().getLength())
-                : MIN_REQUEST_BYTES;
+        return switch (request) {
+            case EntryRequest.WriteEntryChunk chunk ->
+                Math.max(EntryHeader.MAX_INLINE_BYTES, chunk.payload().getLength());
+            case EntryRequest.ReadEntryChunk _ -> EntryHeader.CHUNK_BYTES;
+            case EntryRequest.LookUpEntry _, EntryRequest.OfferEntries _ -> EntryHeader.MAX_INLINE_BYTES;
+        };
     }
 }

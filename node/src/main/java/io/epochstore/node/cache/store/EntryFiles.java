@@ -102,8 +102,10 @@ final class EntryFiles {
     }
 
     /** Turns the partial file into the entry. */
-    void commitEntry(EntryHeader header) throws IOException {
-        Files.move(getPath(header.id(), PARTIAL_SUFFIX), getPath(header), StandardCopyOption.ATOMIC_MOVE);
+    void commitEntry(EntryHeader header, long useMillis) throws IOException {
+        Path partialFile = getPath(header.id(), PARTIAL_SUFFIX);
+        Files.setLastModifiedTime(partialFile, FileTime.fromMillis(useMillis));
+        Files.move(partialFile, getPath(header), StandardCopyOption.ATOMIC_MOVE);
     }
 
     void saveUseTime(EntryHeader header, long useMillis) throws IOException {

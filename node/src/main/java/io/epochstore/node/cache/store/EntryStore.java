@@ -171,11 +171,8 @@ public final class EntryStore {
 
     private void commitEntry(WriteEntryChunk lastChunk) throws IOException {
         long useMillis = readMillis() - lastChunk.idleMillis();
-        files.commitEntry(lastChunk.header());
+        files.commitEntry(lastChunk.header(), useMillis);
         deleteFiles(index.addEntry(lastChunk.header(), useMillis));
-        if (lastChunk.idleMillis() > 0) {
-            files.saveUseTime(lastChunk.header(), useMillis);
-        }
     }
 
     private @Nullable Failure checkChunk(WriteEntryChunk chunk) {

@@ -1,0 +1,268 @@
+package io.epochstore.node.cache;
+
+import static io.epochstore.core.message.EntryHeader.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.EntryId;
+import io.epochstore.core.message.EntryRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.node.cache.store.EntryStore;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import io.epochstore.testkit.SimulatedNetwork;
+import io.epochstore.testkit.SimulatedTransport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The reads, writes and handoff of entries among six nodes, on simulated time. Nodes 0 to 2 are the first replicas. */
+class EntryReplicationTest {
+    private static final int NODE_COUNT = 6;
+    private static final int GATEWAY_ID = 5;
+    private static final Digest KEY = EntryKeys.computeNamedKey("key");
+    private static final Duration HANDOFF_DURATION = Duration.ofSeconds(10);
+
+    private record Node(SimulatedLoop loop, EntryStore store, EntryClient client) {}
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    private final List<Node> nodes = new ArrayList<>();
+    private final Set<Integer> suspectedIds = new HashSet<>();
+    private final long[] incarnations = new long[NODE_COUNT];
+    private long epoch;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) {
+        network.setEncodingEnabled(true);
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            Endpoint endpoint = getEndpoint(nodeId);
+            SimulatedLoop loop = scheduler.createLoop();
+            SimulatedTransport transport = network.attach(endpoint, loop);
+            var store = new EntryStore(directory.resolve(endpoint.name()), 1 << 20, loop::readWallClockMillis);
+            store.setLimit(64 << 20);
+            var server = new EntryServer(loop, store, loop, (_, responder) -> responder.accept(Response.DONE));
+            transport.setRequestHandler(server);
+            var client = new EntryClient(loop, transport, new EntryPlacement(loop::readNanos, suspectedIds::contains));
+            new EntryHandoff(endpoint.name(), client, server).start();
+            nodes.add(new Node(loop, store, client));
+        }
+        publishSet(List.of(), 0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void readsWithoutWaitingForAPausedNode(int pausedId) {
+        byte[] value = createValue(3 * CHUNK_BYTES);
+        writeValue(KEY, value);
+        nodes.get(pausedId).loop().pause();
+
+        long startNanos = scheduler.readNanos();
+        assertThat(readValue(KEY)).isEqualTo(value);
+        assertThat(scheduler.readNanos() - startNanos).isLessThan(EntryLookup.STRAGGLER_DELAY_NANOS);
+
+        startNanos = scheduler.readNanos();
+        assertThat(readValue(EntryKeys.computeNamedKey("absent"))).isNull();
+        assertThat(scheduler.readNanos() - startNanos).isLessThan(2 * EntryLookup.STRAGGLER_DELAY_NANOS);
+
+        suspectedIds.add(pausedId);
+        startNanos = scheduler.readNanos();
+        assertThat(readValue(EntryKeys.computeNamedKey("absent"))).isNull();
+        writeValue(KEY, value);
+        assertThat(scheduler.readNanos() - startNanos).isLessThan(EntryLookup.STRAGGLER_DELAY_NANOS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void completesADownloadFromTheOnlyNodeThatStillAnswers(int survivorId) {
+        byte[] value = createValue(3 * CHUNK_BYTES);
+        writeValue(KEY, value);
+        EntryReader reader = lookUpEntry(KEY);
+        writeValue(KEY, createValue(3 * CHUNK_BYTES));
+        nodes.get((survivorId + 1) % 3).loop().pause();
+        nodes.get((survivorId + 2) % 3).loop().kill();
+
+        long startNanos = scheduler.readNanos();
+        assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);
+        assertThat(scheduler.readNanos() - startNanos).isLessThan(2 * EntryReader.HEDGE_DELAY_NANOS);
+    }
+
+    @Test
+    void replacesAValueWhoseWriterHadAFastClock() {
+        SimulatedLoop gatewayLoop = nodes.get(GATEWAY_ID).loop();
+        gatewayLoop.shiftWallClock(3_600_000);
+        writeValue(KEY, createValue(10));
+        gatewayLoop.shiftWallClock(-3_600_000);
+        byte[] newValue = createValue(2 * CHUNK_BYTES);
+
+        writeValue(KEY, newValue);
+
+        assertThat(readValue(KEY)).isEqualTo(newValue);
+    }
+
+    @Test
+    void succeedsWithOneReplicaAndFailsWithNone() {
+        nodes.get(0).loop().kill();
+        nodes.get(1).loop().pause();
+        byte[] value = createValue(2 * CHUNK_BYTES);
+        writeValue(KEY, value);
+        assertThat(readValue(KEY)).isEqualTo(value);
+
+        suspectedIds.addAll(List.of(0, 1, 2));
+        Failed failure = waitForResult(callback -> getClient().writeValue(KEY, value, callback));
+        assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(readValue(KEY)).isNull();
+    }
+
+    @Test
+    void deliversAMissedDeletionToARestartedNode() {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        network.isolate(getEndpoint(2));
+        assertThat(this.<Failed>waitForResult(callback -> getClient().deleteEntry(KEY, callback)))
+                .isNull();
+        network.reconnect(getEndpoint(2));
+        assertThat(readValue(KEY)).isNull();
+
+        incarnations[2]++;
+        publishSet(List.of(), 0, 1, 2);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        suspectedIds.addAll(List.of(0, 1));
+        assertThat(readValue(KEY)).isNull();
+    }
+
+    @Test
+    void deliversAMissedWriteByThePeriodicOffer() {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        suspectedIds.add(2);
+        byte[] newValue = createValue(10);
+        writeValue(KEY, newValue);
+        suspectedIds.clear();
+
+        scheduler.runFor(HANDOFF_DURATION.plusNanos(EntryHandoff.REOFFER_INTERVAL_NANOS));
+
+        suspectedIds.addAll(List.of(0, 1));
+        assertThat(readValue(KEY)).isEqualTo(newValue);
+    }
+
+    @Test
+    void findsEntriesBeforeAndAfterTheHandoffToAnEntirelyNewSet() {
+        List<byte[]> values = IntStream.range(0, 600)
+                .mapToObj(index -> createValue(index % 100 == 0 ? 2 * CHUNK_BYTES + 1 : index))
+                .toList();
+        values.forEach(value -> writeValue(Digest.compute(value), value));
+        network.setMessageFilter((_, _, message) -> message instanceof EntryRequest.OfferEntries);
+        publishSet(List.of(), 3, 4, 5);
+        scheduler.runFor(HANDOFF_DURATION.multipliedBy(3));
+        values.forEach(value -> assertThat(readValue(Digest.compute(value))).isEqualTo(value));
+        assertThat(listEntryCounts()).containsExactly(600, 600, 600, 0, 0, 0);
+
+        network.setMessageFilter((_, _, _) -> false);
+        scheduler.runFor(HANDOFF_DURATION.multipliedBy(6));
+
+        assertThat(listEntryCounts()).containsExactly(0, 0, 0, 600, 600, 600);
+        values.forEach(value -> assertThat(readValue(Digest.compute(value))).isEqualTo(value));
+    }
+
+    @Test
+    void copiesNothingToASubstituteUntilItsBackfillIsOrdered() {
+        writeValue(KEY, createValue(10));
+        publishSet(List.of(3), 0, 1, 3);
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(listEntryCounts()).containsExactly(1, 1, 1, 0, 0, 0);
+
+        publishSet(List.of(), 0, 1, 3);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        assertThat(listEntryCounts()).containsExactly(1, 1, 0, 1, 0, 0);
+        assertThat(nodes.get(3).store().listEntries(EntryId.createLowerBound(KEY), 1))
+                .as("a copy keeps the time of the entry's last use")
+                .allMatch(offer -> offer.idleMillis() >= 2 * HANDOFF_DURATION.toMillis());
+    }
+
+    /** Gives all nodes a settled map in which both partitions have this set. */
+    private void publishSet(List<Integer> deferredIds, Integer... memberIds) {
+        epoch++;
+        var assignment =
+                new Assignment(ReplicaSet.create(List.of(memberIds), epoch, 0), List.of(), List.of(), deferredIds, 1);
+        List<NodeInfo> infos = IntStream.range(0, NODE_COUNT)
+                .mapToObj(nodeId -> new NodeInfo(
+                        nodeId,
+                        new NodeProfile(getEndpoint(nodeId), "http://node", "rack", "host", 1 << 30),
+                        new UUID(0, nodeId),
+                        incarnations[nodeId],
+                        0,
+                        NodeState.ACTIVE,
+                        NodeHealth.UP,
+                        0))
+                .toList();
+        var map = new ClusterMap(
+                new UUID(1, 1), epoch, 1, Settings.DEFAULTS, infos, List.of(assignment, assignment), List.of());
+        nodes.forEach(node -> node.client().placement().adoptMap(map));
+    }
+
+    private static Endpoint getEndpoint(int nodeId) {
+        return new Endpoint("node-" + nodeId, "node", nodeId);
+    }
+
+    private EntryClient getClient() {
+        return nodes.get(GATEWAY_ID).client();
+    }
+
+    private List<Integer> listEntryCounts() {
+        return nodes.stream().map(node -> node.store().getUsage().entryCount()).toList();
+    }
+
+    private byte[] createValue(int size) {
+        byte[] value = new byte[size];
+        scheduler.splitRandom().nextBytes(value);
+        return value;
+    }
+
+    private void writeValue(Digest key, byte[] value) {
+        assertThat(this.<Failed>waitForResult(callback -> getClient().writeValue(key, value, callback)))
+                .isNull();
+    }
+
+    private @Nullable EntryReader lookUpEntry(Digest key) {
+        return waitForResult(callback -> getClient().lookUpEntry(key, callback));
+    }
+
+    private byte @Nullable [] readValue(Digest key) {
+        EntryReader reader = lookUpEntry(key);
+        return reader == null ? null : waitForResult(reader::readValue);
+    }
+
+    private <T> @Nullable T waitForResult(Consumer<Consumer<@Nullable T>> operation) {
+        List<@Nullable T> results = new ArrayList<>();
+        nodes.get(GATEWAY_ID).loop().execute(() -> operation.accept(results::add));
+        scheduler.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+        assertThat(results).hasSize(1);
+        return results.getFirst();
+    }
+}
