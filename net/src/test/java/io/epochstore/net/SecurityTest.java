@@ -10,10 +10,13 @@ import static io.epochstore.net.RpcFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.HighWaterMark;
@@ -34,11 +37,15 @@ import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
 import io.epochstore.net.security.TestAuthority;
 import io.epochstore.net.security.TokenAuthorizer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -89,6 +96,24 @@ class SecurityTest {
 
         assertThat(callWithToken("writer", chunk)).isEqualTo(Response.DONE);
         assertFailure(callWithToken("unknown", chunk), ErrorCode.UNAUTHORIZED, "token");
+    }
+
+    @Test
+    void encryptsAFileRange() throws IOException {
+        byte[] content = new byte[Limits.CHUNK_BYTES];
+        new Random(1).nextBytes(content);
+        ByteBuf references = Unpooled.buffer();
+        try (FileChannel channel = FileChannel.open(Files.write(directory.resolve("segment"), content))) {
+            var range = new FileRange(channel, references, 0, content.length, new Payload(content).computeChecksum());
+            server = fixture.startServer(
+                    createConfig(CLUSTER_ID, 0, credentials),
+                    (_, responder) -> responder.accept(new Content(1, content.length, new Payload(range))));
+
+            Response response = callWithToken("reader", new Read(1, DIGEST, 0, content.length));
+
+            assertThat(((Content) response).bytes()).isEqualTo(content);
+            waitUntil(() -> references.refCnt() == 1);
+        }
     }
 
     @Test
