@@ -16,6 +16,7 @@
     <module>store</module>
     <module>client</module>
     <module>http</module>
+    <module>grpc</module>
     <module>common</module>
     <module>credentials</module>
     <module>admin</module>

@@ -103,6 +103,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void handlerRemoved(ChannelHandlerContext unused) {
+        leaveLoop();
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext unused, Object message) {
         backlog.addLast((HttpObject) message);
         advance();

@@ -7,6 +7,7 @@ import io.epochstore.net.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -18,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
     private final AtomicInteger abandonedCount = new AtomicInteger();
 
     private final @Nullable TlsAcceptor tlsAcceptor;
+    private final @Nullable Consumer<Channel> http2Acceptor;
     private final Channel listener;
     private int nextLoopIndex;
 
@@ -56,7 +59,7 @@ public final class HttpServer implements AutoCloseable {
             @Nullable Supplier<SslContext> sslContext,
             HttpLimits limits,
             List<Worker> workers) {
-        this(address, sslContext, limits, workers, List.of());
+        this(address, sslContext, limits, workers, List.of(), null);
     }
 
     /**
@@ -64,6 +67,7 @@ public final class HttpServer implements AutoCloseable {
      *
      * @param sslContext asked for each connection, since certificates are reloaded; null for plain HTTP
      * @param bulkWorkers the targets of {@link HttpExchange#moveToBulkLoop}
+     * @param http2Acceptor takes over each connection that begins with the HTTP/2 preface, on its present thread; null to refuse those
      * @throws java.io.UncheckedIOException if the address cannot be bound
      */
     public HttpServer(
@@ -71,7 +75,9 @@ public final class HttpServer implements AutoCloseable {
             @Nullable Supplier<SslContext> sslContext,
             HttpLimits limits,
             List<Worker> workers,
-            List<Worker> bulkWorkers) {
+            List<Worker> bulkWorkers,
+            @Nullable Consumer<Channel> http2Acceptor) {
+        this.http2Acceptor = http2Acceptor;
         this.limits = limits;
         requestLoops = createLoops(workers, RequestQueue.Policy.SMALL_REQUESTS);
         bulkLoops = createLoops(bulkWorkers, RequestQueue.Policy.TRANSFERS);
@@ -145,21 +151,21 @@ public final class HttpServer implements AutoCloseable {
     private void startConnection(Channel channel) {
         ServerLoop loop = requestLoops.get(nextLoopIndex);
         nextLoopIndex = (nextLoopIndex + 1) % requestLoops.size();
+        boolean isSurplus = countExcessConnections() >= 0;
         var connection = new HttpConnection(
-                channel,
-                new LoopAssignment(loop, bulkLoops),
-                abandonedCount,
-                limits.timeout(),
-                countExcessConnections() >= 0);
+                channel, new LoopAssignment(loop, bulkLoops), abandonedCount, limits.timeout(), isSurplus);
         var decoder = new HttpRequestDecoder(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
                 .setMaxChunkSize(HttpLimits.MAX_READ_BYTES));
+        ChannelHandler[] handlers = http2Acceptor == null || isSurplus
+                ? new ChannelHandler[] {decoder, connection}
+                : new ChannelHandler[] {new Http2Detector(http2Acceptor), decoder, connection};
         if (channel.isRegistered()) {
             ChannelHandoff.moveChannel(
-                    channel, loop.getEventLoop(), () -> channel.pipeline().addLast(decoder, connection));
+                    channel, loop.getEventLoop(), () -> channel.pipeline().addLast(handlers));
         } else {
-            channel.pipeline().addLast(decoder, connection);
+            channel.pipeline().addLast(handlers);
             loop.getEventLoop().register(channel);
         }
         connections.add(channel);

@@ -220,7 +220,8 @@ class HttpAdmissionTest {
                 null,
                 new HttpLimits(maxConnectionCount, Duration.ofMinutes(2)),
                 List.of(new HttpServer.Worker(requestLoop.getNettyLoop(), createRouter(), budget)),
-                List.of(new HttpServer.Worker(bulkLoop.getNettyLoop(), createRouter())));
+                List.of(new HttpServer.Worker(bulkLoop.getNettyLoop(), createRouter())),
+                null);
     }
 
     private Router createRouter() {

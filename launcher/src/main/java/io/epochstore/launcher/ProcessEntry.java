@@ -1,5 +1,6 @@
 package io.epochstore.launcher;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.epochstore.common.RetirementMarker;
 import io.epochstore.core.runtime.Endpoint;
 import java.net.URI;
@@ -59,6 +60,12 @@ public sealed interface ProcessEntry {
     /** A storage node. */
     record Node(String name, String rack, String processName, long pid, URI httpUrl, String rpcAddress, String dataDir)
             implements ProcessEntry {
+        /** Returns {@code HOST:PORT} of the gRPC services, which share the HTTP port. */
+        @JsonProperty(value = "grpc_address", access = JsonProperty.Access.READ_ONLY)
+        public String grpcAddress() {
+            return httpUrl.getAuthority();
+        }
+
         boolean hasRetired() {
             return new RetirementMarker(Path.of(dataDir)).exists();
         }

@@ -25,6 +25,13 @@ public final class ChannelHandoff {
         });
     }
 
+    /** Holds the input that reaches the end of the pipeline. The result passes it to the handlers that were appended since. */
+    public static Runnable holdInput(Channel channel) {
+        var holder = new InputHolder(_ -> {});
+        channel.pipeline().addLast(holder);
+        return holder::replayInput;
+    }
+
     private static void registerChannel(Channel channel, EventLoop target, InputHolder holder, Runnable onMoved) {
         target.register(channel).addListener(registration -> {
             if (registration.isSuccess() && !target.isShuttingDown()) {

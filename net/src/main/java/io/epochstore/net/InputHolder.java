@@ -59,7 +59,11 @@ final class InputHolder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext eventContext, Object event) {
-        isInputShutDown |= event instanceof ChannelInputShutdownEvent;
+        if (event instanceof ChannelInputShutdownEvent) {
+            isInputShutDown = true;
+        } else {
+            eventContext.fireUserEventTriggered(event);
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.epochstore.net.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -30,8 +32,16 @@ final class TlsContexts {
                 .build();
     }
 
+    /** HTTP/2 is for gRPC, whose clients offer nothing else. The server's order gives every other client HTTP/1.1. */
     static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate) throws SSLException {
-        return setCommonOptions(SslContextBuilder.forServer(key, certificate)).build();
+        return setCommonOptions(SslContextBuilder.forServer(key, certificate))
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        ApplicationProtocolNames.HTTP_1_1,
+                        ApplicationProtocolNames.HTTP_2))
+                .build();
     }
 
     /**

@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * A node's HTTP data API. Each of its loops has its own {@link BlobService} and {@link ProtocolClient}, so a request stays on
+ * A node's HTTP data API and gRPC services. Each of its loops has its own {@link BlobService} and {@link ProtocolClient}, so a request stays on
  * one thread. Large transfers have separate loops, and so cannot delay small requests.
  */
 public final class Gateway implements AutoCloseable {
@@ -65,6 +65,7 @@ public final class Gateway implements AutoCloseable {
     private final List<Shard> shards = new ArrayList<>();
     private final SharedResources resources;
     private final StatusHandler status;
+    private final GrpcEndpoint grpc;
     private final HttpServer server;
 
     /** Starts the loops and listens. The caller holds the lock on the data directory. */
@@ -89,6 +90,7 @@ public final class Gateway implements AutoCloseable {
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();
+        grpc = new GrpcEndpoint(credentials == null ? null : credentials.getAuthorizer(), counters);
         try {
             server = new HttpServer(
                     config.listenAddress(),
@@ -99,7 +101,8 @@ public final class Gateway implements AutoCloseable {
                             .toList(),
                     IntStream.range(0, limits.bulkLoopCount())
                             .mapToObj(index -> startWorker("bulk-" + index, true))
-                            .toList());
+                            .toList(),
+                    grpc::acceptConnection);
         } catch (RuntimeException e) {
             closeLoops();
             throw e;
@@ -123,6 +126,7 @@ public final class Gateway implements AutoCloseable {
     /** Waits a few seconds for the requests in progress. */
     @Override
     public void close() {
+        grpc.closeGracefully();
         server.close();
         closeLoops();
     }
@@ -149,6 +153,9 @@ public final class Gateway implements AutoCloseable {
         Router router = createRouter(loop, service, smallBlobs);
         new EntryHandler(shard.entries(), actionCache, service.getBudget())
                 .addRoutes(router, config.createAccessPolicy(Role.READ), config.createAccessPolicy(Role.WRITE));
+        if (isBulk) {
+            grpc.addLoop(loop, service, actionCache);
+        }
         return new HttpServer.Worker(loop.getNettyLoop(), router, service.getBudget());
     }
 

@@ -15,6 +15,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
 
@@ -25,7 +26,7 @@ final class NodeMetrics {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RequestCounters counters;
-    private final Set<RequestCounters.Key> registeredKeys = new HashSet<>();
+    private final Set<Record> registeredKeys = new HashSet<>();
     private Snapshot snapshot;
 
     NodeMetrics(String nodeName, Snapshot firstSnapshot, RequestCounters counters, IntSupplier connectionCount) {
@@ -89,6 +90,14 @@ final class NodeMetrics {
         counters.forEach((key, totals) -> {
             if (registeredKeys.add(key)) {
                 addRequestTimer(key, totals);
+            }
+        });
+        counters.forEachGrpcCount((key, callCount) -> {
+            if (registeredKeys.add(key)) {
+                FunctionCounter.builder(PREFIX + "grpc.calls", callCount, LongAdder::doubleValue)
+                        .description("gRPC calls that have ended")
+                        .tags("method", key.method(), "status", key.statusName())
+                        .register(registry);
             }
         });
         new MetricsHandler(registry).handleExchange(exchange);

@@ -8,9 +8,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 
-/** Counts the HTTP responses by method and status. Thread-safe. */
+/** Counts the HTTP responses and the gRPC calls by method and status. Thread-safe. */
 final class RequestCounters {
     record Key(String method, int statusCode) {}
+
+    record GrpcKey(String method, String statusName) {}
 
     /** The time runs from the request's head to the response's head. */
     record Totals(LongAdder responseCount, LongAdder elapsedNanos) {}
@@ -20,6 +22,7 @@ final class RequestCounters {
             Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.PUT, HttpMethod.POST);
 
     private final Map<Key, Totals> totalsByKey = new ConcurrentHashMap<>();
+    private final Map<GrpcKey, LongAdder> grpcCallCountsByKey = new ConcurrentHashMap<>();
 
     RequestCounters() {
         // Prometheus computes no rate from the first sample of a series, so those that alerts use start at 0.
@@ -34,6 +37,16 @@ final class RequestCounters {
 
     void forEach(BiConsumer<Key, Totals> action) {
         totalsByKey.forEach(action);
+    }
+
+    void recordGrpcCall(String method, String statusName) {
+        grpcCallCountsByKey
+                .computeIfAbsent(new GrpcKey(method, statusName), _ -> new LongAdder())
+                .increment();
+    }
+
+    void forEachGrpcCount(BiConsumer<GrpcKey, LongAdder> action) {
+        grpcCallCountsByKey.forEach(action);
     }
 
     private Totals getTotals(HttpMethod method, int statusCode) {

@@ -52,14 +52,15 @@ class ArchitectureTest {
             store,       core
             client,      core net reapi
             http,        core net common
+            grpc,        core net reapi
             common,      core
             credentials, core net common
             admin.api,   core
             admin,       core common
             ledger,      core net http admin.api
-            node,        core net http store client reapi
+            node,        core net http store client reapi grpc
             launcher,    core net client common credentials admin
-            bench,       core net client common admin launcher reapi
+            bench,       core net client common admin launcher reapi grpc
             example,     core client
             """)
     void modulesDependOnlyOnLowerModules(String module, String allowedModules) {

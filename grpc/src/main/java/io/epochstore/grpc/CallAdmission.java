@@ -1,0 +1,60 @@
+package io.epochstore.grpc;
+
+import io.epochstore.core.admission.LoadShedder;
+import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.security.AuthorizationHeader;
+import io.epochstore.net.security.Authorizer;
+import io.epochstore.net.security.Role;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from its headers whether a call may start. Confined to the loop. */
+final class CallAdmission {
+    /** An overload is {@code UNAVAILABLE}, which every client retries. The API uses {@code RESOURCE_EXHAUSTED} for full disks. */
+    static final Status OUT_OF_MEMORY =
+            Status.UNAVAILABLE.withDescription("OVERLOADED: the server's memory is in use; retry");
+
+    private static final Status DELAYED =
+            Status.UNAVAILABLE.withDescription("OVERLOADED: the server has too much queueing delay; retry");
+
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SHEDDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final NettyEventLoop loop;
+    private final MemoryBudget budget;
+    private final @Nullable Authorizer authorizer;
+    private final LoadShedder shedder = new LoadShedder(TARGET_DELAY_NANOS, SHEDDING_INTERVAL_NANOS);
+
+    CallAdmission(NettyEventLoop loop, MemoryBudget budget, @Nullable Authorizer authorizer) {
+        this.loop = loop;
+        this.budget = budget;
+        this.authorizer = authorizer;
+    }
+
+    /** Returns why a call that needs {@code role} cannot start, or null if it can. */
+    @Nullable
+    Status findRefusal(Metadata headers, Role role) {
+        if (authorizer != null) {
+            String token = AuthorizationHeader.findToken(headers.get(AUTHORIZATION));
+            Set<Role> roles = token == null ? Set.of() : authorizer.getRoles(token);
+            if (roles.isEmpty()) {
+                return Status.UNAUTHENTICATED.withDescription(
+                        token == null ? "expected the header 'authorization: Bearer TOKEN'" : "the token is not valid");
+            }
+            if (!roles.contains(role)) {
+                return Status.PERMISSION_DENIED.withDescription("the token lacks the role " + role.getKey());
+            }
+        }
+        if (shedder.shouldShed(loop.getQueueDelayNanos(), loop.readNanos())) {
+            return DELAYED;
+        }
+        return budget.isOvercommitted() ? OUT_OF_MEMORY : null;
+    }
+}

@@ -1,0 +1,102 @@
+package io.epochstore.grpc;
+
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.netty.channel.Channel;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the calls of one loop, and enforces their timeouts. Confined to the loop, once it is created. */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
+final class CallDispatcher extends HandlerRegistry {
+    /** Identifies a connection, since grpc-java does not expose a call's channel. */
+    private record AddressPair(
+            @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
+
+    private static final long MAX_SWEEP_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final GrpcServer.Config config;
+    private final CallAdmission admission;
+    private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
+    private final Map<AddressPair, Channel> connections = new HashMap<>();
+    private final Map<GrpcCall<?>, AddressPair> openCalls = new HashMap<>();
+    private boolean isSweepScheduled;
+
+    CallDispatcher(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes) {
+        this.config = config;
+        admission = new CallAdmission(config.loop(), config.budget(), config.authorizer());
+        methodsByName = routes.stream()
+                .collect(Collectors.toMap(route -> route.method().getFullMethodName(), this::defineMethod));
+    }
+
+    @Override
+    public @Nullable ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
+        return methodsByName.get(methodName);
+    }
+
+    void addConnection(Channel channel) {
+        var addresses = new AddressPair(channel.localAddress(), channel.remoteAddress());
+        connections.put(addresses, channel);
+        channel.closeFuture().addListener(_ -> connections.remove(addresses, channel));
+    }
+
+    private <Q, R> ServerMethodDefinition<Q, R> defineMethod(GrpcRoute<Q, R> route) {
+        return ServerMethodDefinition.create(route.method(), (call, headers) -> startCall(route, call, headers));
+    }
+
+    private <Q, R> ServerCall.Listener<Q> startCall(
+            GrpcRoute<Q, R> route, ServerCall<Q, R> serverCall, Metadata headers) {
+        String methodName = String.valueOf(route.method().getBareMethodName());
+        Consumer<Status.Code> statusListener = code -> config.statusListener().accept(methodName, code.name());
+        Status refusal = admission.findRefusal(headers, route.role());
+        if (refusal != null) {
+            statusListener.accept(refusal.getCode());
+            serverCall.close(refusal, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), statusListener);
+        Attributes attributes = serverCall.getAttributes();
+        openCalls.put(
+                call,
+                new AddressPair(
+                        attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                        attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        scheduleSweep();
+        return call.startReceiving(route.listenerFactory().apply(call), () -> openCalls.remove(call));
+    }
+
+    private void scheduleSweep() {
+        if (!isSweepScheduled && !openCalls.isEmpty()) {
+            isSweepScheduled = true;
+            config.loop()
+                    .schedule(
+                            Math.min(MAX_SWEEP_INTERVAL_NANOS, config.timeout().toNanos() / 8), this::sweepCalls);
+        }
+    }
+
+    private void sweepCalls() {
+        isSweepScheduled = false;
+        scheduleSweep();
+        Duration timeout = config.budget().isOvercommitted() && config.timeout().compareTo(GrpcLimits.SHORT_TIMEOUT) > 0
+                ? GrpcLimits.SHORT_TIMEOUT
+                : config.timeout();
+        Map.copyOf(openCalls).forEach((call, addresses) -> {
+            Channel channel = connections.get(addresses);
+            if (call.checkTimeout(timeout) && channel != null) {
+                // Past the HTTP/2 handler, which would wait for the calls to end.
+                channel.pipeline().firstContext().close();
+            }
+        });
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * grpc-java without a port or a thread of its own. A {@link io.epochstore.grpc.GrpcServer} takes over connections that the
+ * HTTP port has accepted and serves them on one event loop, with tokens, load shedding, timeouts and a memory budget. See
+ * {@code journal/grpc.md}.
+ */
+package io.epochstore.grpc;

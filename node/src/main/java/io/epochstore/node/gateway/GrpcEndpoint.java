@@ -1,0 +1,50 @@
+package io.epochstore.node.gateway;
+
+import io.epochstore.grpc.GrpcServer;
+import io.epochstore.http.HttpLimits;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.security.Authorizer;
+import io.epochstore.node.cache.ActionCache;
+import io.epochstore.node.grpc.CacheServices;
+import io.epochstore.node.grpc.WriteRegistry;
+import io.epochstore.node.service.BlobService;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the gRPC connections of a gateway. One connection mixes small calls with large transfers and cannot change its thread,
+ * so all are on the bulk loops, where they cannot delay small HTTP requests.
+ */
+final class GrpcEndpoint {
+    private final @Nullable Authorizer authorizer;
+    private final RequestCounters counters;
+    private final WriteRegistry writes = new WriteRegistry();
+    private final List<GrpcServer> servers = new ArrayList<>();
+
+    GrpcEndpoint(@Nullable Authorizer authorizer, RequestCounters counters) {
+        this.authorizer = authorizer;
+        this.counters = counters;
+    }
+
+    /** Called before the port is open. */
+    void addLoop(NettyEventLoop loop, BlobService service, ActionCache actionCache) {
+        servers.add(new GrpcServer(
+                new GrpcServer.Config(
+                        loop, service.getBudget(), authorizer, HttpLimits.DEFAULTS.timeout(), counters::recordGrpcCall),
+                () -> CacheServices.createRoutes(loop, service, actionCache, writes)));
+    }
+
+    /** See {@link GrpcServer#acceptConnection}. Synchronized, so that simultaneous connections get different loops. */
+    synchronized void acceptConnection(Channel channel) {
+        Collections.min(servers, Comparator.comparingInt(GrpcServer::getConnectionCount))
+                .acceptConnection(channel);
+    }
+
+    void closeGracefully() {
+        servers.forEach(GrpcServer::closeGracefully);
+    }
+}

@@ -1,0 +1,42 @@
+package io.epochstore.node.grpc;
+
+import io.epochstore.core.Digest;
+import io.epochstore.grpc.GrpcCall;
+import io.epochstore.node.cache.ActionCache;
+import io.epochstore.reapi.proto.ActionResult;
+import io.epochstore.reapi.proto.GetActionResultRequest;
+import io.epochstore.reapi.proto.UpdateActionResultRequest;
+import io.grpc.Status;
+
+/** {@code GetActionResult} and {@code UpdateActionResult}. Outputs are never inlined, which the API leaves to the server. */
+record ActionCacheHandler(ActionCache cache) {
+    void getResult(GetActionResultRequest request, GrpcCall<ActionResult> call) {
+        ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
+        Digest actionDigest = BlobId.parse(request.getActionDigest()).digest();
+        cache.getResult(request.getInstanceName(), actionDigest, result -> {
+            if (result == null) {
+                call.sendStatus(
+                        Status.NOT_FOUND.withDescription("no usable result is cached for the action " + actionDigest));
+            } else {
+                call.runGuarded(() -> call.reserveMemory(result.getSerializedSize(), () -> call.sendResponse(result)));
+            }
+        });
+    }
+
+    void updateResult(UpdateActionResultRequest request, GrpcCall<ActionResult> call) {
+        ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
+        Digest actionDigest = BlobId.parse(request.getActionDigest()).digest();
+        if (!request.hasActionResult()) {
+            throw ApiStatuses.createInvalidArgument("action_result is missing");
+        }
+        Runnable releaseMemory = call.retainMemory();
+        cache.putResult(request.getInstanceName(), actionDigest, request.getActionResult(), failure -> {
+            releaseMemory.run();
+            if (failure == null) {
+                call.sendResponse(request.getActionResult());
+            } else {
+                call.sendStatus(ApiStatuses.convertFailure(failure));
+            }
+        });
+    }
+}

@@ -1,0 +1,160 @@
+package io.epochstore.node.grpc;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.grpc.GrpcCall;
+import io.epochstore.grpc.GrpcLimits;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.SizedDigests;
+import io.epochstore.reapi.proto.BatchReadBlobsRequest;
+import io.epochstore.reapi.proto.BatchReadBlobsResponse;
+import io.epochstore.reapi.proto.BatchUpdateBlobsRequest;
+import io.epochstore.reapi.proto.BatchUpdateBlobsResponse;
+import io.epochstore.reapi.proto.Compressor;
+import io.epochstore.reapi.proto.FindMissingBlobsRequest;
+import io.epochstore.reapi.proto.FindMissingBlobsResponse;
+import io.epochstore.reapi.proto.SizedDigest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code FindMissingBlobs}, {@code BatchUpdateBlobs} and {@code BatchReadBlobs}. */
+record BatchHandler(BlobService service) {
+    /** The content of one batch. It leaves a quarter of a message for digests and statuses. */
+    static final int MAX_BATCH_BYTES = GrpcLimits.MAX_MESSAGE_BYTES / 4 * 3;
+
+    /** The memory of one blob's digest and status in a response. */
+    private static final int BYTES_PER_ITEM = 128;
+
+    /** An undecided blob is reported as missing, so that the client uploads it. Every other one is saved. */
+    void findMissingBlobs(FindMissingBlobsRequest request, GrpcCall<FindMissingBlobsResponse> call) {
+        ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
+        List<Digest> digests = request.getBlobDigestsList().stream()
+                .map(message -> BlobId.parse(message).digest())
+                .toList();
+        List<Digest> uncertainDigests = digests.stream()
+                .filter(digest -> !digest.equals(SizedDigests.EMPTY_DIGEST))
+                .toList();
+        Runnable releaseMemory = call.retainMemory();
+        service.findMissing(uncertainDigests, Evidence.INDEX, result -> {
+            switch (result) {
+                case ExistenceResult.Checked checked -> {
+                    Set<Digest> missingDigests = new HashSet<>(checked.missing());
+                    var response = FindMissingBlobsResponse.newBuilder();
+                    IntStream.range(0, digests.size())
+                            .filter(index -> missingDigests.contains(digests.get(index)))
+                            .forEach(index -> response.addMissingBlobDigests(request.getBlobDigests(index)));
+                    call.sendResponse(response.build());
+                }
+                case Failed failure -> call.sendStatus(ApiStatuses.convertFailure(failure));
+            }
+            releaseMemory.run();
+        });
+    }
+
+    void updateBlobs(BatchUpdateBlobsRequest request, GrpcCall<BatchUpdateBlobsResponse> call) {
+        ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
+        List<BatchUpdateBlobsRequest.Request> items = request.getRequestsList();
+        long byteCount = computeBatchBytes(items, item -> item.getData().size());
+        // The operations hold copies of the content.
+        call.reserveMemory(
+                byteCount + (long) BYTES_PER_ITEM * items.size(),
+                () -> BatchRun.runOperations(
+                        call,
+                        items,
+                        this::updateBlob,
+                        responses -> call.sendResponse(BatchUpdateBlobsResponse.newBuilder()
+                                .addAllResponses(responses)
+                                .build())));
+    }
+
+    void readBlobs(BatchReadBlobsRequest request, GrpcCall<BatchReadBlobsResponse> call) {
+        ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
+        List<SizedDigest> items = request.getDigestsList();
+        call.reserveMemory(
+                computeBatchBytes(items, SizedDigest::getSizeBytes) + (long) BYTES_PER_ITEM * items.size(),
+                () -> BatchRun.runOperations(
+                        call,
+                        items,
+                        this::readBlob,
+                        responses -> call.sendResponse(BatchReadBlobsResponse.newBuilder()
+                                .addAllResponses(responses)
+                                .build())));
+    }
+
+    private void updateBlob(
+            BatchUpdateBlobsRequest.Request item, Consumer<BatchUpdateBlobsResponse.Response> callback) {
+        Consumer<Status> statusCallback = status -> callback.accept(BatchUpdateBlobsResponse.Response.newBuilder()
+                .setDigest(item.getDigest())
+                .setStatus(ApiStatuses.encodeStatus(status))
+                .build());
+        if (item.getCompressor() != Compressor.IDENTITY) {
+            statusCallback.accept(Status.INVALID_ARGUMENT.withDescription(
+                    "compressor=%d is not supported in a batch, expected IDENTITY"
+                            .formatted(item.getCompressorValue())));
+            return;
+        }
+        BlobId blob = parseItem(item.getDigest(), statusCallback);
+        if (blob != null) {
+            service.writeBlob(
+                    blob.createUploadRequest(),
+                    new Payload(item.getData().toByteArray()),
+                    result -> statusCallback.accept(ApiStatuses.convertWriteResult(result)));
+        }
+    }
+
+    private void readBlob(SizedDigest item, Consumer<BatchReadBlobsResponse.Response> callback) {
+        var response = BatchReadBlobsResponse.Response.newBuilder().setDigest(item);
+        Consumer<Status> statusCallback = status -> callback.accept(
+                response.setStatus(ApiStatuses.encodeStatus(status)).build());
+        BlobId blob = parseItem(item, statusCallback);
+        if (blob != null) {
+            blob.readContent(service, result -> {
+                Status status = ApiStatuses.convertReadResult(blob, result);
+                if (status.isOk() && result instanceof GetResult.Found found) {
+                    response.setData(UnsafeByteOperations.unsafeWrap(found.content()));
+                }
+                statusCallback.accept(status);
+            });
+        }
+    }
+
+    /** Returns null after it has passed the status of an invalid digest to {@code onInvalid}. */
+    private static @Nullable BlobId parseItem(SizedDigest message, Consumer<Status> onInvalid) {
+        try {
+            return BlobId.parse(message);
+        } catch (StatusRuntimeException e) {
+            onInvalid.accept(e.getStatus());
+            return null;
+        }
+    }
+
+    /** Returns the sum of the sizes, or throws {@link StatusRuntimeException} if the batch exceeds a limit. */
+    private static <T> long computeBatchBytes(List<T> items, ToLongFunction<T> sizeFunction) {
+        if (items.size() > Limits.MAX_BATCH_DIGESTS) {
+            throw ApiStatuses.createInvalidArgument(
+                    "the batch has %d blobs, expected at most %d".formatted(items.size(), Limits.MAX_BATCH_DIGESTS));
+        }
+        long byteCount = items.stream()
+                .mapToLong(item -> Math.clamp(sizeFunction.applyAsLong(item), 0L, Limits.MAX_BLOB_BYTES))
+                .sum();
+        if (byteCount > MAX_BATCH_BYTES) {
+            throw ApiStatuses.createInvalidArgument(
+                    "the batch has %d bytes, expected at most max_batch_total_size_bytes=%d; use ByteStream for large blobs"
+                            .formatted(byteCount, MAX_BATCH_BYTES));
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,63 @@
+package io.epochstore.node.grpc;
+
+import static io.epochstore.grpc.GrpcRoute.createForSingleRequest;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.grpc.CacheMethods;
+import io.epochstore.grpc.GrpcRoute;
+import io.epochstore.net.security.Role;
+import io.epochstore.node.cache.ActionCache;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.proto.AbsoluteSymlinkPolicy;
+import io.epochstore.reapi.proto.ActionCacheUpdateCapabilities;
+import io.epochstore.reapi.proto.ApiVersion;
+import io.epochstore.reapi.proto.CacheCapabilities;
+import io.epochstore.reapi.proto.Compressor;
+import io.epochstore.reapi.proto.DigestFunction;
+import io.epochstore.reapi.proto.ServerCapabilities;
+import java.util.List;
+
+/** The routes of the cache services on one loop. */
+public final class CacheServices {
+    private static final ServerCapabilities CAPABILITIES = ServerCapabilities.newBuilder()
+            .setLowApiVersion(ApiVersion.newBuilder().setMajor(2))
+            .setHighApiVersion(ApiVersion.newBuilder().setMajor(2).setMinor(3))
+            .setCacheCapabilities(CacheCapabilities.newBuilder()
+                    .addDigestFunctions(DigestFunction.SHA256)
+                    .setActionCacheUpdateCapabilities(
+                            ActionCacheUpdateCapabilities.newBuilder().setUpdateEnabled(true))
+                    .setMaxBatchTotalSizeBytes(BatchHandler.MAX_BATCH_BYTES)
+                    .setMaxCasBlobSizeBytes(Limits.MAX_BLOB_BYTES)
+                    .setSymlinkAbsolutePathStrategy(AbsoluteSymlinkPolicy.ALLOWED)
+                    .addSupportedCompressors(Compressor.ZSTD))
+            .build();
+
+    private CacheServices() {}
+
+    /** Returns the routes, whose handlers must run on {@code loop}. All loops of a node share {@code writes}. */
+    public static List<GrpcRoute<?, ?>> createRoutes(
+            EventLoop loop, BlobService service, ActionCache actionCache, WriteRegistry writes) {
+        var batches = new BatchHandler(service);
+        var actions = new ActionCacheHandler(actionCache);
+        return List.of(
+                createForSingleRequest(CacheMethods.GET_ACTION_RESULT, Role.READ, actions::getResult),
+                createForSingleRequest(CacheMethods.UPDATE_ACTION_RESULT, Role.WRITE, actions::updateResult),
+                createForSingleRequest(
+                        CacheMethods.GET_CAPABILITIES, Role.READ, (_, call) -> call.sendResponse(CAPABILITIES)),
+                createForSingleRequest(CacheMethods.FIND_MISSING_BLOBS, Role.READ, batches::findMissingBlobs),
+                createForSingleRequest(CacheMethods.BATCH_READ_BLOBS, Role.READ, batches::readBlobs),
+                createForSingleRequest(CacheMethods.BATCH_UPDATE_BLOBS, Role.WRITE, batches::updateBlobs),
+                createForSingleRequest(
+                        CacheMethods.GET_TREE,
+                        Role.READ,
+                        (request, call) -> new TreeTraversal(service, request, call).readNextPage()),
+                createForSingleRequest(
+                        CacheMethods.READ, Role.READ, (request, call) -> ReadCall.startRead(service, request, call)),
+                new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, call -> new WriteCall(loop, service, writes, call)),
+                createForSingleRequest(
+                        CacheMethods.QUERY_WRITE_STATUS,
+                        Role.WRITE,
+                        (request, call) -> WriteCall.queryStatus(service, writes, request, call)));
+    }
+}

@@ -1,0 +1,95 @@
+package io.epochstore.node.grpc;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.GetResult;
+import io.epochstore.core.Payload;
+import io.epochstore.grpc.GrpcCall;
+import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.ByteRange;
+import io.epochstore.node.service.Download;
+import io.epochstore.reapi.proto.ReadRequest;
+import io.epochstore.reapi.proto.ReadResponse;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Arrays;
+
+/** One {@code ByteStream.Read} call. Its content is valid only if the call ends with OK. */
+final class ReadCall implements Download.Listener {
+    /** Large enough for a low cost per message, and small enough that both sides copy it within their CPU caches. */
+    private static final int MAX_DATA_BYTES = 128 << 10;
+
+    private static final int COMPRESSION_LEVEL = 1;
+
+    private final ResourceName name;
+    private final GrpcCall<ReadResponse> call;
+
+    private ReadCall(ResourceName name, GrpcCall<ReadResponse> call) {
+        this.name = name;
+        this.call = call;
+    }
+
+    /** Throws {@link StatusRuntimeException} if {@code request} is invalid. */
+    static void startRead(BlobService service, ReadRequest request, GrpcCall<ReadResponse> call) {
+        ResourceName name = ResourceName.parseReadName(request.getResourceName());
+        ByteRange range = parseRange(request, name);
+        var read = new ReadCall(name, call);
+        if (name.blob().isEmptyBlob()) {
+            name.blob().readContent(service, read::handleResult);
+            return;
+        }
+        Download download = service.createDownload(name.blob().digest(), range, read);
+        call.setEndListener(download::cancel);
+        download.start();
+    }
+
+    @Override
+    public void beginBlob(long size) {
+        Status status = ApiStatuses.checkSize(name.blob(), size);
+        if (!status.isOk()) {
+            call.sendStatus(status);
+        }
+    }
+
+    @Override
+    public void writeChunk(Payload content, Runnable onWritten) {
+        call.runGuarded(() -> {
+            for (int offset = 0; offset < content.getLength(); offset += MAX_DATA_BYTES) {
+                sendData(content.slice(offset, Math.min(MAX_DATA_BYTES, content.getLength() - offset)));
+            }
+            call.awaitWritable(onWritten);
+        });
+    }
+
+    @Override
+    public void handleResult(GetResult result) {
+        call.sendStatus(ApiStatuses.convertReadResult(name.blob(), result));
+    }
+
+    /** Each message is a zstd frame of its own, so a slow client holds no compressor. */
+    private void sendData(Payload content) {
+        ByteString data = name.isCompressed()
+                ? UnsafeByteOperations.unsafeWrap(Zstd.compress(content.toArray(), COMPRESSION_LEVEL))
+                : ByteString.copyFrom(Arrays.stream(content.toByteBuffers())
+                        .map(UnsafeByteOperations::unsafeWrap)
+                        .toList());
+        call.sendMessage(ReadResponse.newBuilder().setData(data).build());
+    }
+
+    private static ByteRange parseRange(ReadRequest request, ResourceName name) {
+        long offset = request.getReadOffset();
+        long limit = request.getReadLimit();
+        long size = name.blob().size();
+        if (offset < 0 || offset > size) {
+            throw Status.OUT_OF_RANGE
+                    .withDescription("read_offset=%d, expected 0 to %d".formatted(offset, size))
+                    .asRuntimeException();
+        }
+        if (limit < 0 || (limit > 0 && name.isCompressed())) {
+            throw ApiStatuses.createInvalidArgument(
+                    "read_limit=%d, expected 0 or, for an uncompressed read, a positive number".formatted(limit));
+        }
+        return new ByteRange(offset, limit == 0 ? size - offset : Math.min(limit, size - offset));
+    }
+}
