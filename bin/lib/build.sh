@@ -21,6 +21,29 @@ install_missing_packages() {
   fi
 }
 
+# Installs the PROGRAM=VERSION arguments from conda-forge into the user's cache, and appends that to PATH. Does nothing if
+# all programs are on PATH.
+install_conda_packages() {
+  local prefix installer
+  type -P "${@%%=*}" >/dev/null && return
+  prefix=${XDG_CACHE_HOME:-$HOME/.cache}/epochstore/tools-$(sha256sum <<<"$*" | cut -c1-16)
+  PATH=$PATH:$prefix/bin
+  [[ -f $prefix/installed ]] && return
+  if ! installer=$(type -P micromamba || type -P mamba || type -P conda); then
+    echo "epochstore: the tests that need $* will fail; put these programs or micromamba on PATH" >&2
+    return
+  fi
+  echo "epochstore: installing $* from conda-forge in $prefix" >&2
+  mkdir -p "${prefix%/*}"
+  (
+    flock 9
+    [[ -f $prefix/installed ]] && exit
+    rm -rf "$prefix"
+    "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$@" >&2 &&
+      touch "$prefix/installed"
+  ) 9>"$prefix.lock" || exit_with_error "cannot install these packages with $installer: $*"
+}
+
 # Prints the files that the program is built from, each with the find(1) format $1.
 list_source_files() {
   (cd "$root_directory" && find pom.xml .mvn conf ./*/pom.xml testing/*/pom.xml ./*/src/main -type f -printf "$1")

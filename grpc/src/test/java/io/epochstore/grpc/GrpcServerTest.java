@@ -58,7 +58,7 @@ class GrpcServerTest {
         startServer(LONG_TIMEOUT);
         assertThat(routeLoadCount).hasValue(0);
 
-        assertThat(startRead(true).join()).matches(Status::isOk);
+        assertThat(startRead().join()).matches(Status::isOk);
         assertThat(routeLoadCount).hasValue(1);
     }
 
@@ -77,10 +77,15 @@ class GrpcServerTest {
     void closesConnectionWhoseResponseIsNotRead() {
         startServer(Duration.ofSeconds(3));
 
-        var _ = startRead(false);
+        ClientCall<ReadRequest, ReadResponse> call = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
+        CompletableFuture<Status> status = startCall(call);
+        call.sendMessage(ReadRequest.getDefaultInstance());
+        call.halfClose();
 
         waitUntil(() -> budget.getUsedBytes() >= RESPONSE_BYTES);
         waitUntil(() -> budget.getUsedBytes() == 0 && server.getConnectionCount() == 0);
+        call.request(1);
+        assertThat(status.join().isOk()).isFalse();
     }
 
     @Test
@@ -88,7 +93,7 @@ class GrpcServerTest {
         startServer(LONG_TIMEOUT);
 
         List<CompletableFuture<Status>> statuses =
-                Stream.generate(() -> startRead(true)).limit(20).toList();
+                Stream.generate(() -> startRead()).limit(20).toList();
 
         assertThat(statuses).extracting(CompletableFuture::join).allMatch(Status::isOk);
     }
@@ -107,10 +112,10 @@ class GrpcServerTest {
         assertThat(largeCallStatus.join()).hasToString(CallAdmission.OUT_OF_MEMORY.toString());
 
         loop.execute(() -> account.charge(3 << 20));
-        assertThat(startRead(true).join()).hasToString(CallAdmission.OUT_OF_MEMORY.toString());
+        assertThat(startRead().join()).hasToString(CallAdmission.OUT_OF_MEMORY.toString());
 
         loop.execute(account::close);
-        assertThat(startRead(true).join()).matches(Status::isOk);
+        assertThat(startRead().join()).matches(Status::isOk);
     }
 
     private void startServer(Duration timeout) {
@@ -142,14 +147,12 @@ class GrpcServerTest {
         });
     }
 
-    private CompletableFuture<Status> startRead(boolean readsResponse) {
+    private CompletableFuture<Status> startRead() {
         ClientCall<ReadRequest, ReadResponse> call = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
         CompletableFuture<Status> status = startCall(call);
         call.sendMessage(ReadRequest.getDefaultInstance());
         call.halfClose();
-        if (readsResponse) {
-            call.request(1);
-        }
+        call.request(1);
         return status;
     }
 
