@@ -3,27 +3,20 @@ package io.epochstore.client;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.net.NettyEventLoop;
-import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a download to a blocking stream or file, off the loop. */
 final class BlockingSink implements ChunkSink {
-    /** The blocking target. */
-    interface Output {
-        /** Writes {@code content}, which begins at {@code offset} of the download. */
-        void writeContent(long offset, Payload content) throws IOException;
-    }
-
     private final NettyEventLoop loop;
     private final Executor blockingExecutor;
-    private final Output output;
+    private final BlobOutput output;
     private final boolean canRestart;
     private long nextOffset;
 
     /** Creates a sink. If {@code canRestart}, {@code output} must overwrite what it has at an earlier offset. */
-    BlockingSink(NettyEventLoop loop, Executor blockingExecutor, Output output, boolean canRestart) {
+    BlockingSink(NettyEventLoop loop, Executor blockingExecutor, BlobOutput output, boolean canRestart) {
         this.loop = loop;
         this.blockingExecutor = blockingExecutor;
         this.output = output;

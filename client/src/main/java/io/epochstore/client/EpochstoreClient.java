@@ -1,11 +1,9 @@
 package io.epochstore.client;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.Payload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +47,15 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<PutResult.Saved> putAsync(byte[] content) {
         return submitOperation(
                 (loop, callback) -> loop.client().put(content, callback), EpochstoreClient::requireSaved);
+    }
+
+    /**
+     * Saves {@code content} without hashing it again. A wrong {@code digest} fails with {@code DIGEST_MISMATCH}, unless a blob
+     * with that digest is saved already.
+     */
+    public CompletableFuture<PutResult.Saved> putAsync(Digest digest, byte[] content) {
+        return submitOperation(
+                (loop, callback) -> loop.client().put(digest, content, callback), EpochstoreClient::requireSaved);
     }
 
     /** Saves a regular file of any size, in bounded memory. */
@@ -97,8 +104,7 @@ public final class EpochstoreClient implements AutoCloseable {
                 try (FileChannel channel =
                         FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                     copyPermissions(file, temporaryFile);
-                    size = pool.awaitResult(() ->
-                            submitDownload(digest, (offset, content) -> writeToFile(channel, offset, content), true));
+                    size = get(digest, BlobOutput.fromChannel(channel));
                 }
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
                 return size;
@@ -112,6 +118,14 @@ public final class EpochstoreClient implements AutoCloseable {
 
     public CompletableFuture<Long> getAsync(Digest digest, Path file) {
         return CompletableFuture.supplyAsync(() -> get(digest, file), BLOCKING_EXECUTOR);
+    }
+
+    /**
+     * Downloads a blob and returns its size. If a replica's copy fails the digest, the download begins again at offset 0, so
+     * {@code output} is verified only once the call has returned.
+     */
+    public long get(Digest digest, BlobOutput output) {
+        return pool.awaitResult(() -> submitDownload(digest, output, true));
     }
 
     /** Streams a blob and returns its size. The last bytes are written only if the whole blob matches its digest. */
@@ -187,21 +201,13 @@ public final class EpochstoreClient implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Long> submitDownload(Digest digest, BlockingSink.Output output, boolean canRestart) {
+    private CompletableFuture<Long> submitDownload(Digest digest, BlobOutput output, boolean canRestart) {
         return submitOperation(
                 (loop, callback) -> {
                     var sink = new BlockingSink(loop.eventLoop(), BLOCKING_EXECUTOR, output, canRestart);
                     loop.client().stream(digest, 0, Long.MAX_VALUE, sink, callback);
                 },
                 (GetResult result) -> requireFound(digest, result).size());
-    }
-
-    private static void writeToFile(FileChannel channel, long offset, Payload content) throws IOException {
-        ByteBuffer[] parts = content.toByteBuffers();
-        channel.position(offset);
-        for (long writtenBytes = 0; writtenBytes < content.getLength(); ) {
-            writtenBytes += channel.write(parts);
-        }
     }
 
     /** The replacement of a private file must not become readable by others. */

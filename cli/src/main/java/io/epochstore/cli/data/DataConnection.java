@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** Finds the storage nodes for a command that reads or writes blobs. */
 final class DataConnection {
+    private static final int MAX_THREAD_COUNT = 4;
+
     @Mixin
     final Connection connection = new Connection();
 
@@ -32,11 +34,16 @@ final class DataConnection {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long a request is retried. Default: 5s.")
     Duration timeout = ClientConfig.DEFAULT_TIMEOUT;
 
-    ClientBuilder createBuilder() {
+    /** Returns a builder for a transfer of {@code fileCount} files. */
+    ClientBuilder createBuilder(int fileCount) {
         Connection.Target target =
                 seeds.isEmpty() ? connection.resolveTarget() : connection.createRemoteTarget(List.of(), seeds);
         ClientBuilder builder = EpochstoreClient.builder()
                 .seeds(target.nodeEndpoints().isEmpty() ? listNodeEndpoints(target) : target.nodeEndpoints())
+                .threadCount(Math.clamp(
+                        fileCount,
+                        1,
+                        Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())))
                 .timeout(timeout);
         Optional.ofNullable(target.clusterId()).ifPresent(builder::clusterId);
         Optional.ofNullable(target.caFile()).ifPresent(caFile -> builder.credentials(caFile, target.token()));

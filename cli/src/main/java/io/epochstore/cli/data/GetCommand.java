@@ -4,6 +4,9 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.tree.TransferProgress;
+import io.epochstore.client.tree.TreeClient;
+import io.epochstore.client.tree.TreeResult;
 import io.epochstore.core.Digest;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -12,65 +15,138 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Downloads and verifies a blob. */
-@Command(name = "get", description = "Download a blob and verify it.")
+/** Downloads and verifies blobs, or restores a tree. */
+@Command(name = "get", description = "Download and verify blobs, or restore a directory.")
 public final class GetCommand implements Callable<Integer> {
+    private static final String STDIN_ARGUMENT = PutCommand.STANDARD_STREAM.toString();
+
+    private record DirectoryDocument(String path, long fileCount, long totalBytes, long skippedFileCount) {}
+
     @Mixin
     final DataConnection connection = new DataConnection();
 
     @Mixin
     final Output output = new Output();
 
-    @Parameters(paramLabel = "DIGEST")
-    @Nullable
-    Digest digest;
+    @Parameters(
+            paramLabel = "DIGEST",
+            arity = "1..*",
+            description = "A digest, or - for the first word of each line of stdin.")
+    List<String> arguments = new ArrayList<>();
 
     @Option(
             names = {"-o", "--output"},
-            paramLabel = "FILE",
-            description = "Replaced only by the whole, verified blob. Default: stdout.")
-    Path file = PutCommand.STANDARD_STREAM;
+            paramLabel = "PATH",
+            description = {
+                "A file, which only the whole, verified blob replaces. Default: stdout.",
+                "For a tree or many digests, a directory. Each blob's file is named by its digest."
+            })
+    Path outputPath = PutCommand.STANDARD_STREAM;
+
+    @Option(names = "--tree", description = "Restore what `put --tree` has stored. Files that are correct are skipped.")
+    boolean isTree;
 
     @Override
     public Integer call() throws IOException {
-        Digest blobDigest = Objects.requireNonNull(digest);
-        boolean isStdout = file.equals(PutCommand.STANDARD_STREAM);
+        boolean isStdout = outputPath.equals(PutCommand.STANDARD_STREAM);
+        if (isStdout && isTree) {
+            throw new CommandException(ExitCode.USAGE, "--tree needs -o DIR");
+        }
         if (isStdout && output.isJson()) {
             throw new CommandException(ExitCode.USAGE, "--json needs -o FILE, since the blob would be on stdout too");
         }
-        try (EpochstoreClient client = connection.createBuilder().build()) {
-            if (isStdout) {
-                client.get(blobDigest, new FileOutputStream(FileDescriptor.out));
+        List<Digest> digests = parseDigests();
+        if (isTree && digests.size() != 1) {
+            throw new CommandException(ExitCode.USAGE, "--tree takes one digest, not %d".formatted(digests.size()));
+        }
+        try (EpochstoreClient client = connection
+                .createBuilder(isTree ? Integer.MAX_VALUE : digests.size())
+                .build()) {
+            if (isTree) {
+                getTree(client, digests.getFirst());
+            } else if (isStdout) {
+                OutputStream stdout = new FileOutputStream(FileDescriptor.out);
+                digests.forEach(digest -> client.get(digest, stdout));
+            } else if (arguments.size() > 1 || arguments.contains(STDIN_ARGUMENT) || Files.isDirectory(outputPath)) {
+                getFiles(client, digests);
             } else {
-                long size = downloadToFile(client, blobDigest);
-                if (output.isJson()) {
-                    output.printResult(
-                            Map.of("digest", blobDigest.toString(), "size", size, "path", file.toString()), () -> "");
-                }
+                getFile(client, digests.getFirst());
             }
         }
         return 0;
     }
 
+    private List<Digest> parseDigests() throws IOException {
+        List<Digest> digests = new ArrayList<>();
+        for (String argument : arguments) {
+            if (argument.equals(STDIN_ARGUMENT)) {
+                digests.addAll(DigestList.readDigests(System.in));
+                continue;
+            }
+            try {
+                digests.add(Digest.parse(argument.strip()));
+            } catch (IllegalArgumentException e) {
+                throw new CommandException(
+                        ExitCode.USAGE, "invalid digest '%.80s': %s".formatted(argument, e.getMessage()));
+            }
+        }
+        return digests;
+    }
+
+    private void getTree(EpochstoreClient client, Digest digest) {
+        TreeResult tree;
+        try (TransferDisplay display = new TransferDisplay()) {
+            tree = new TreeClient(client).withProgressListener(display).getTree(digest, outputPath);
+        }
+        printTotals(tree.totals(), new TransferDisplay.TreeDocument(tree, outputPath));
+    }
+
+    private void getFiles(EpochstoreClient client, List<Digest> digests) {
+        TransferProgress totals;
+        try (TransferDisplay display = new TransferDisplay()) {
+            totals = new TreeClient(client).withProgressListener(display).getFiles(digests, outputPath);
+        }
+        printTotals(
+                totals,
+                new DirectoryDocument(
+                        outputPath.toString(), totals.doneFileCount(), totals.doneBytes(), totals.skippedFileCount()));
+    }
+
+    private void getFile(EpochstoreClient client, Digest digest) throws IOException {
+        long size = downloadToFile(client, digest);
+        if (output.isJson()) {
+            output.printResult(
+                    Map.of("digest", digest.toString(), "size", size, "path", outputPath.toString()), () -> "");
+        }
+    }
+
+    private void printTotals(TransferProgress totals, Record document) {
+        if (output.isJson()) {
+            output.printResult(document, () -> "");
+        } else {
+            TransferDisplay.printSummary(totals, "correct");
+        }
+    }
+
     /** A device, pipe or symbolic link is written through, since a rename would replace it. */
-    private long downloadToFile(EpochstoreClient client, Digest blobDigest) throws IOException {
-        if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-            return client.get(blobDigest, file);
+    private long downloadToFile(EpochstoreClient client, Digest digest) throws IOException {
+        if (!Files.exists(outputPath, LinkOption.NOFOLLOW_LINKS)) {
+            return client.get(digest, outputPath);
         }
-        if (Files.isRegularFile(file)) {
-            return client.get(blobDigest, file.toRealPath());
+        if (Files.isRegularFile(outputPath)) {
+            return client.get(digest, outputPath.toRealPath());
         }
-        try (OutputStream stream = Files.newOutputStream(file)) {
-            return client.get(blobDigest, stream);
+        try (OutputStream stream = Files.newOutputStream(outputPath)) {
+            return client.get(digest, stream);
         }
     }
 }

@@ -4,16 +4,21 @@ import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
-import io.epochstore.cli.common.ProgressBar;
+import io.epochstore.cli.data.SourceCollector.Source;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Evidence;
+import io.epochstore.client.tree.SavedFile;
+import io.epochstore.client.tree.TransferProgress;
+import io.epochstore.client.tree.TreeClient;
+import io.epochstore.client.tree.TreeResult;
+import io.epochstore.core.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +30,8 @@ import picocli.CommandLine.Parameters;
         description = "Store files and print their digests, as sha256sum does. What is saved already is skipped.")
 public final class PutCommand implements Callable<Integer> {
     static final Path STANDARD_STREAM = Path.of("-");
+
+    private record FileDocument(String path, String digest, long size, boolean alreadySaved) {}
 
     @Mixin
     final DataConnection connection = new DataConnection();
@@ -39,10 +46,15 @@ public final class PutCommand implements Callable<Integer> {
     List<Path> paths = new ArrayList<>();
 
     @Option(
+            names = "--tree",
+            description = "Store one directory under one digest, with its names, executable bits and symbolic links.")
+    boolean isTree;
+
+    @Option(
             names = {"-j", "--jobs"},
             paramLabel = "N",
-            description = "The large files that are uploaded at once. Default: 4.")
-    int jobCount = 4;
+            description = "The large files that are uploaded at once. Default: ${DEFAULT-VALUE}.")
+    int jobCount = TreeClient.DEFAULT_LARGE_UPLOAD_COUNT;
 
     @Option(
             names = "--forward",
@@ -57,58 +69,75 @@ public final class PutCommand implements Callable<Integer> {
         if (jobCount < 1 || jobCount > 64) {
             throw new CommandException(ExitCode.USAGE, "--jobs is %d, expected 1 to 64".formatted(jobCount));
         }
-        List<Uploader.Source> sources = SourceCollector.collectSources(paths);
-        long totalBytes = sources.stream().mapToLong(Uploader.Source::size).sum();
-        int threadCount = Math.min(
-                Math.clamp(sources.size(), 1, jobCount), Runtime.getRuntime().availableProcessors());
-        List<Uploader.Result> results = new ArrayList<>();
-        try (EpochstoreClient client = connection
-                        .createBuilder()
-                        .threadCount(threadCount)
-                        .forwardWrites(forwardsWrites)
-                        .build();
-                ProgressBar bar = new ProgressBar()) {
-            long startNanos = System.nanoTime();
-            LongAdder doneBytes = new LongAdder();
-            Evidence evidence = shouldVerify ? Evidence.CONTENT : Evidence.INDEX;
-            Uploader uploader = new Uploader(client, evidence, jobCount, byteCount -> {
-                doneBytes.add(byteCount);
-                bar.showProgress(
-                        doneBytes.doubleValue() / totalBytes,
-                        () -> formatRate(doneBytes.sum(), totalBytes, startNanos));
-            });
-            uploader.uploadFiles(sources, result -> {
-                results.add(result);
-                if (!output.isJson()) {
-                    bar.clearLine();
-                    System.out.println(result.digest() + "  " + Formats.escapeText(result.path()));
-                }
-            });
+        if (isTree) {
+            putTree();
+        } else {
+            putFiles(SourceCollector.collectSources(paths));
         }
-        printSummary(results, totalBytes);
         return 0;
     }
 
-    private void printSummary(List<Uploader.Result> results, long totalBytes) {
-        if (output.isJson()) {
-            output.printResult(Map.of("files", results), () -> "");
-        } else if (results.size() != 1) {
-            Output.printProgress("%s files, %s; %s were saved already"
-                    .formatted(
-                            Formats.formatCount(results.size()),
-                            Formats.formatBytes(totalBytes),
-                            Formats.formatCount(results.stream()
-                                    .filter(Uploader.Result::alreadySaved)
-                                    .count())));
+    private void putTree() {
+        if (paths.size() != 1) {
+            throw new CommandException(ExitCode.USAGE, "--tree takes one directory, not %d".formatted(paths.size()));
+        }
+        Path directory = paths.getFirst();
+        TreeResult tree;
+        try (EpochstoreClient client = createClient(Integer.MAX_VALUE);
+                TransferDisplay display = new TransferDisplay()) {
+            tree = createTreeClient(client, display).putTree(directory);
+        }
+        output.printResult(
+                new TransferDisplay.TreeDocument(tree, directory),
+                () -> formatLine(tree.digest(), directory.toString()));
+        if (!output.isJson()) {
+            TransferDisplay.printSummary(tree.totals(), "saved");
         }
     }
 
-    private static String formatRate(long doneBytes, long totalBytes, long startNanos) {
-        long bytesPerSecond = Math.max(1, (long) (doneBytes * 1e9 / (System.nanoTime() - startNanos)));
-        return "%s left, %s/s, about %s"
-                .formatted(
-                        Formats.formatBytes(totalBytes - doneBytes),
-                        Formats.formatBytes(bytesPerSecond),
-                        Formats.formatSeconds((totalBytes - doneBytes) / bytesPerSecond));
+    private void putFiles(List<Source> sources) {
+        List<FileDocument> documents = new ArrayList<>();
+        Map<Integer, SavedFile> unreportedFiles = new HashMap<>();
+        TransferProgress totals;
+        try (EpochstoreClient client = createClient(sources.size());
+                TransferDisplay display = new TransferDisplay()) {
+            List<Path> files = sources.stream().map(Source::file).toList();
+            // Files complete in any order, and are reported in the order of the arguments.
+            totals = createTreeClient(client, display).putFiles(files, (saved, index) -> {
+                synchronized (documents) {
+                    unreportedFiles.put(index, saved);
+                    for (SavedFile next; (next = unreportedFiles.remove(documents.size())) != null; ) {
+                        documents.add(reportFile(sources.get(documents.size()).name(), next, display));
+                    }
+                }
+            });
+        }
+        if (output.isJson()) {
+            output.printResult(Map.of("files", documents), () -> "");
+        } else if (sources.size() != 1) {
+            TransferDisplay.printSummary(totals, "saved");
+        }
+    }
+
+    private FileDocument reportFile(String name, SavedFile saved, TransferDisplay display) {
+        if (!output.isJson()) {
+            display.printLine(formatLine(saved.digest(), name));
+        }
+        return new FileDocument(name, saved.digest().toString(), saved.size(), saved.wasAlreadySaved());
+    }
+
+    private EpochstoreClient createClient(int fileCount) {
+        return connection.createBuilder(fileCount).forwardWrites(forwardsWrites).build();
+    }
+
+    private TreeClient createTreeClient(EpochstoreClient client, TransferDisplay display) {
+        return new TreeClient(client)
+                .withEvidence(shouldVerify ? Evidence.CONTENT : Evidence.INDEX)
+                .withLargeUploadCount(jobCount)
+                .withProgressListener(display);
+    }
+
+    private static String formatLine(Digest digest, String name) {
+        return digest + "  " + Formats.escapeText(name);
     }
 }

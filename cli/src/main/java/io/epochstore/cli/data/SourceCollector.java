@@ -21,14 +21,17 @@ import java.util.stream.Stream;
  * stored: a user who sees exit code 0 may delete the originals.
  */
 final class SourceCollector {
-    private final List<Uploader.Source> sources = new ArrayList<>();
+    /** A regular file, and the name to report it by. */
+    record Source(String name, Path file) {}
+
+    private final List<Source> sources = new ArrayList<>();
 
     /** The real paths of the directories from the argument down to the one that is being listed. */
     private final Set<Path> ancestors = new HashSet<>();
 
     private SourceCollector() {}
 
-    static List<Uploader.Source> collectSources(List<Path> paths) throws IOException {
+    static List<Source> collectSources(List<Path> paths) throws IOException {
         SourceCollector collector = new SourceCollector();
         for (Path path : paths) {
             collector.collectArgument(path);
@@ -60,7 +63,7 @@ final class SourceCollector {
         if (attributes.isDirectory()) {
             collectDirectory(path);
         } else {
-            sources.add(new Uploader.Source(path.toString(), path, attributes.size()));
+            sources.add(new Source(path.toString(), path));
         }
     }
 
@@ -92,7 +95,7 @@ final class SourceCollector {
     }
 
     /** The digest is sent before the content, so a stream has to be read twice. */
-    private static Uploader.Source spoolStream(Path name, InputStream stream) throws IOException {
+    private static Source spoolStream(Path name, InputStream stream) throws IOException {
         Path spoolFile = Files.createTempFile("epochstore-", ".spool");
         spoolFile.toFile().deleteOnExit();
         try (OutputStream spool = Files.newOutputStream(spoolFile)) {
@@ -107,7 +110,7 @@ final class SourceCollector {
                 }
                 spool.write(chunk, 0, length);
             }
-            return new Uploader.Source(name.toString(), spoolFile, size);
+            return new Source(name.toString(), spoolFile);
         }
     }
 }

@@ -30,7 +30,7 @@ class ArchitectureTest {
             "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",
             "io\\.epochstore\\.node\\.cache\\.store\\.EntryFiles",
             "io\\.epochstore\\.store\\.(disk\\.|LocalStore).*",
-            "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource).*"));
+            "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource|BlobOutput|tree\\.).*"));
 
     private static final Pattern NONDETERMINISTIC_MEMBERS = Pattern.compile(String.join(
             "|",

@@ -1,0 +1,58 @@
+package io.epochstore.cli.data;
+
+import io.epochstore.core.Digest;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the first word of each line as a digest, so the output of {@code put} or {@code sha256sum} is a valid list. */
+final class DigestList {
+    private static final int MAX_DIGEST_COUNT = 1_000_000;
+
+    /** A digest, two spaces and a path with every byte escaped. */
+    private static final int MAX_LINE_LENGTH = 32_768;
+
+    private DigestList() {}
+
+    /** Skips blank lines. Throws {@link IllegalArgumentException} for any other line without a digest. */
+    static List<Digest> readDigests(InputStream input) throws IOException {
+        Reader reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+        List<Digest> digests = new ArrayList<>();
+        StringBuilder line = new StringBuilder();
+        boolean hasMoreLines = true;
+        for (long lineNumber = 1; hasMoreLines; lineNumber++) {
+            try {
+                hasMoreLines = readLine(reader, line);
+                // sha256sum starts the line of an escaped name with a backslash.
+                String word =
+                        line.toString().replaceFirst("^\uFEFF?\\s*\\\\?", "").split("\\s", 2)[0];
+                if (!word.isEmpty()) {
+                    digests.add(Digest.parse(word));
+                }
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("line %d of stdin: %s".formatted(lineNumber, e.getMessage()), e);
+            }
+            if (digests.size() > MAX_DIGEST_COUNT) {
+                throw new IllegalArgumentException("stdin exceeds the limit of %d digests".formatted(MAX_DIGEST_COUNT));
+            }
+        }
+        return digests;
+    }
+
+    /** Unlike {@link BufferedReader#readLine}, bounds the line. Returns false at the end of the input. */
+    private static boolean readLine(Reader reader, StringBuilder line) throws IOException {
+        line.setLength(0);
+        int character;
+        while ((character = reader.read()) >= 0 && character != '\n') {
+            if (line.append((char) character).length() > MAX_LINE_LENGTH) {
+                throw new IllegalArgumentException("it exceeds the limit of %d characters".formatted(MAX_LINE_LENGTH));
+            }
+        }
+        return character >= 0;
+    }
+}

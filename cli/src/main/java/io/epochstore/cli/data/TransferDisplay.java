@@ -1,0 +1,70 @@
+package io.epochstore.cli.data;
+
+import io.epochstore.cli.common.Formats;
+import io.epochstore.cli.common.Output;
+import io.epochstore.cli.common.ProgressBar;
+import io.epochstore.client.tree.TransferProgress;
+import io.epochstore.client.tree.TreeResult;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Shows the progress and the totals of a transfer of many files, on stderr. */
+final class TransferDisplay implements Consumer<TransferProgress>, AutoCloseable {
+    private final ProgressBar bar = new ProgressBar();
+    private final long startNanos = System.nanoTime();
+
+    /** The JSON result of {@code put --tree} and {@code get --tree}. */
+    record TreeDocument(String digest, long size, String path, long fileCount, long totalBytes, long skippedFileCount) {
+        TreeDocument(TreeResult tree, Path path) {
+            this(
+                    tree.digest().toString(),
+                    tree.size(),
+                    path.toString(),
+                    tree.totals().doneFileCount(),
+                    tree.totals().doneBytes(),
+                    tree.totals().skippedFileCount());
+        }
+    }
+
+    /** Prints the totals. {@code skipReason} completes "N were ... already". */
+    static void printSummary(TransferProgress totals, String skipReason) {
+        Output.printProgress("%s files, %s; %s were %s already"
+                .formatted(
+                        Formats.formatCount(totals.doneFileCount()),
+                        Formats.formatBytes(totals.doneBytes()),
+                        Formats.formatCount(totals.skippedFileCount()),
+                        skipReason));
+    }
+
+    @Override
+    public void accept(TransferProgress progress) {
+        double fraction = progress.totalBytes() > 0
+                ? (double) progress.doneBytes() / progress.totalBytes()
+                : (double) progress.doneFileCount() / progress.totalFileCount();
+        bar.showProgress(fraction, () -> formatDetails(progress, fraction));
+    }
+
+    /** Prints a line of the result on stdout, without mixing it into the bar. */
+    void printLine(String line) {
+        bar.clearLine();
+        System.out.println(line);
+    }
+
+    @Override
+    public void close() {
+        bar.close();
+    }
+
+    private String formatDetails(TransferProgress progress, double fraction) {
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        return "%s of %s files, %s/s%s"
+                .formatted(
+                        Formats.formatCount(progress.doneFileCount()),
+                        Formats.formatCount(progress.totalFileCount()),
+                        Formats.formatBytes((long) (progress.doneBytes() / seconds)),
+                        fraction > 0 && fraction < 1
+                                ? ", about %s left"
+                                        .formatted(Formats.formatSeconds((long) (seconds / fraction - seconds)))
+                                : "");
+    }
+}

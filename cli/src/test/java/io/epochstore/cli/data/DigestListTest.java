@@ -1,0 +1,32 @@
+package io.epochstore.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.Digest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DigestListTest {
+    private static final String HEX = "ab".repeat(32);
+
+    @Test
+    void acceptsAListAsEditorsAndChecksumToolsWriteIt() throws IOException {
+        assertThat(parseList("\uFEFF%s\r\n\r\n  %<S  frame 1.exr\n\\%<s  a\\nb".formatted(HEX)))
+                .hasSize(3)
+                .containsOnly(Digest.parse(HEX));
+    }
+
+    @Test
+    void errorNamesTheLine() {
+        assertThatThrownBy(() -> parseList(HEX + "\n\nframe.exr\n")).hasMessageContainingAll("line 3", "hexadecimal");
+        assertThatThrownBy(() -> parseList("0".repeat(100_000))).hasMessageContainingAll("line 1", "limit");
+    }
+
+    private static List<Digest> parseList(String text) throws IOException {
+        return DigestList.readDigests(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+}

@@ -1,0 +1,137 @@
+package io.epochstore.client.tree;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.Evidence;
+import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/**
+ * Uploads many blobs in parallel, in bounded memory, and sends no content that is saved. Blobs of up to one chunk are read and
+ * hashed once, in batches that share an existence check. One thread adds the blobs; callbacks run on any.
+ */
+final class BatchUploader implements AutoCloseable {
+    private static final int MAX_BATCH_BLOB_COUNT = 256;
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+    private static final int MAX_CONCURRENT_BATCHES = 8;
+
+    private interface ContentReader {
+        byte[] readContent() throws IOException;
+    }
+
+    private record Item(ContentReader reader, Consumer<SavedFile> callback) {}
+
+    private record Blob(Digest digest, byte[] content, Consumer<SavedFile> callback) {}
+
+    private final EpochstoreClient client;
+    private final Evidence evidence;
+    private final TaskGroup batchTasks = new TaskGroup(MAX_CONCURRENT_BATCHES);
+    private final TaskGroup largeFileTasks;
+    private final List<Item> batch = new ArrayList<>();
+    private long batchBytes;
+
+    BatchUploader(EpochstoreClient client, Evidence evidence, int maxLargeFileCount) {
+        this.client = client;
+        this.evidence = evidence;
+        largeFileTasks = new TaskGroup(maxLargeFileCount);
+    }
+
+    /** Calls {@code callback} once the file is saved. It is stored as it is when read, whatever {@code expectedSize} is. */
+    void addFile(Path file, long expectedSize, Consumer<SavedFile> callback) throws IOException {
+        if (expectedSize <= Limits.CHUNK_BYTES) {
+            addItem(new Item(() -> Files.readAllBytes(file), callback), expectedSize);
+        } else {
+            largeFileTasks.submitTask(() -> callback.accept(convertResult(client.put(file))));
+        }
+    }
+
+    void addContent(byte[] content) throws IOException {
+        addItem(new Item(() -> content, _ -> {}), content.length);
+    }
+
+    /** Returns once all blobs so far are saved and their callbacks have run, or throws the first failure. */
+    void awaitUploads() throws IOException {
+        submitBatch();
+        batchTasks.awaitTasks();
+        largeFileTasks.awaitTasks();
+    }
+
+    @Override
+    public void close() {
+        batchTasks.close();
+        largeFileTasks.close();
+    }
+
+    private void addItem(Item item, long size) throws IOException {
+        batch.add(item);
+        batchBytes += size;
+        if (batch.size() >= MAX_BATCH_BLOB_COUNT || batchBytes >= MAX_BATCH_BYTES) {
+            submitBatch();
+        }
+    }
+
+    private void submitBatch() throws IOException {
+        List<Item> items = List.copyOf(batch);
+        batch.clear();
+        batchBytes = 0;
+        batchTasks.submitTask(() -> uploadBatch(items));
+    }
+
+    private void uploadBatch(List<Item> items) throws IOException {
+        List<Blob> blobs = new ArrayList<>();
+        for (Item item : items) {
+            byte[] content = item.reader.readContent();
+            blobs.add(new Blob(Digest.compute(content), content, item.callback));
+        }
+        Set<Digest> savedDigests = findSavedDigests(blobs);
+        Map<Digest, CompletableFuture<PutResult.Saved>> uploads = new HashMap<>();
+        for (Blob blob : blobs) {
+            if (!savedDigests.contains(blob.digest) && !uploads.containsKey(blob.digest)) {
+                uploads.put(blob.digest, client.putAsync(blob.digest, blob.content));
+            }
+        }
+        for (Blob blob : blobs) {
+            CompletableFuture<PutResult.Saved> upload = uploads.get(blob.digest);
+            blob.callback.accept(
+                    upload == null ? new SavedFile(blob.digest, blob.content.length, true) : awaitUpload(upload));
+        }
+    }
+
+    /** Checks only inline blobs, since the write of a larger one sends its digest first anyway. */
+    private Set<Digest> findSavedDigests(List<Blob> blobs) {
+        Set<Digest> digests = new HashSet<>();
+        blobs.stream()
+                .filter(blob -> blob.content.length <= Limits.MAX_INLINE_BYTES)
+                .forEach(blob -> digests.add(blob.digest));
+        // For one blob, the check would cost the round trip that it can save.
+        if (digests.size() <= 1) {
+            return Set.of();
+        }
+        client.findMissing(List.copyOf(digests), evidence).missing().forEach(digests::remove);
+        return digests;
+    }
+
+    private static SavedFile awaitUpload(CompletableFuture<PutResult.Saved> upload) {
+        try {
+            return convertResult(upload.join());
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static SavedFile convertResult(PutResult.Saved saved) {
+        return new SavedFile(saved.digest(), saved.size(), saved.wasAlreadySaved());
+    }
+}

@@ -1,0 +1,68 @@
+package io.epochstore.client.tree;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a bounded number of blocking tasks at once, and none after the first failure. One thread submits and waits. */
+final class TaskGroup implements AutoCloseable {
+    /** A unit of work, which runs on a virtual thread. */
+    interface Task {
+        void run() throws IOException;
+    }
+
+    private final int maxTaskCount;
+    private final Semaphore permits;
+    private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+    TaskGroup(int maxTaskCount) {
+        this.maxTaskCount = maxTaskCount;
+        permits = new Semaphore(maxTaskCount);
+    }
+
+    /** Blocks while the group is full. Throws the failure of an earlier task, if there is one. */
+    void submitTask(Task task) throws IOException {
+        acquirePermits(1);
+        Thread.startVirtualThread(() -> {
+            try {
+                task.run();
+            } catch (Throwable e) {
+                firstFailure.compareAndSet(null, e);
+            } finally {
+                permits.release();
+            }
+        });
+    }
+
+    /** Waits for all tasks, and throws the first failure. The group can be used again. */
+    void awaitTasks() throws IOException {
+        acquirePermits(maxTaskCount);
+        permits.release(maxTaskCount);
+    }
+
+    /** Waits for the running tasks, so that none touches a file after its caller has returned. */
+    @Override
+    public void close() {
+        permits.acquireUninterruptibly(maxTaskCount);
+    }
+
+    private void acquirePermits(int permitCount) throws IOException {
+        try {
+            permits.acquire(permitCount);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the transfer was interrupted");
+        }
+        Throwable failure = firstFailure.get();
+        if (failure != null) {
+            permits.release(permitCount);
+            switch (failure) {
+                case IOException e -> throw e;
+                case RuntimeException e -> throw e;
+                default -> throw (Error) failure;
+            }
+        }
+    }
+}
