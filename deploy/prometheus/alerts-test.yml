@@ -254,3 +254,113 @@ tests:
             exp_annotations:
               summary: The health check CREDENTIALS_DIFFER fails.
               action: Copy each machine's credentials directory to it again.
+
+  - name: a briefly slow node is quiet and a lasting one fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x30}
+      - {series: 'epochstore_cluster_slow_node{instance="a",node="node-1",rack="r1",cause="probes"}', values: 1 1 stale}
+      - {series: 'epochstore_cluster_slow_node{instance="a",node="node-2",rack="r2",cause="writes"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: EpochstoreNodeSlow, eval_time: 4m, exp_alerts: []}
+      - alertname: EpochstoreNodeSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: node-2, rack: r2}
+            exp_annotations:
+              summary: Node node-2 is much slower than the others.
+              action: Run epochstore diagnostics, and check the CPU, memory, disk and network of its host.
+
+  - name: only a very hot blob fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x30}
+      - {series: 'epochstore_cluster_hot_blob_requests_per_second{instance="a",digest="aa"}', values: 30000x30}
+      - {series: 'epochstore_cluster_hot_blob_requests_per_second{instance="a",digest="bb"}', values: 900x30}
+      - {series: 'epochstore_cluster_hot_blob_bytes_per_second{instance="a",digest="bb"}', values: 900000x30}
+    alert_rule_test:
+      - {alertname: EpochstoreHotBlob, eval_time: 5m, exp_alerts: []}
+      - alertname: EpochstoreHotBlob
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: info, digest: aa}
+            exp_annotations:
+              summary: Blob aa gets over 20,000 requests or 1 GB a second.
+              action: Run epochstore diagnostics for the heaviest clients, and have them cache the blob.
+
+  - name: a client fires only with most of the requests
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x30}
+      - {series: 'epochstore_cluster_client_requests_per_second{instance="a"}', values: 90000x11 20000x18}
+      - {series: 'epochstore_cluster_heavy_client_requests_per_second{instance="a",address="10.0.0.1",name="curl",protocol="http"}', values: 12000x30}
+      - {series: 'epochstore_cluster_heavy_client_requests_per_second{instance="a",address="10.0.0.2",name="pid 7",protocol="rpc"}', values: 6000x30}
+    alert_rule_test:
+      - {alertname: EpochstoreHeavyClient, eval_time: 15m, exp_alerts: []}
+      - alertname: EpochstoreHeavyClient
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: info, address: 10.0.0.1, protocol: http}
+            exp_annotations:
+              summary: A client at 10.0.0.1 causes most of the requests, or moves over 1 GB a second.
+              action: Run epochstore diagnostics for its name, and check whether that load is intended.
+
+  - name: a scrub of nine days is quiet and a stopped one fires
+    interval: 4m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x200}
+      - {series: 'epochstore_cluster_scrub_pass_seconds{instance="a"}', values: 777600x99 1e18x100}
+    alert_rule_test:
+      - {alertname: EpochstoreScrubSlow, eval_time: 390m, exp_alerts: []}
+      - alertname: EpochstoreScrubSlow
+        eval_time: 780m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The scrub of some node has stopped, or needs over 30 days for a pass.
+              action: Run epochstore diagnostics for the node. Raise scrub_rate, or check its disk.
+
+  - name: a short burst of writes is quiet and lasting growth fires
+    interval: 4m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x200}
+      - {series: 'epochstore_cluster_free_bytes{instance="a"}', values: 1209600000x200}
+      - {series: 'epochstore_cluster_growth_bytes_per_second{instance="a"}', values: 0x99 5000x100}
+    alert_rule_test:
+      - {alertname: EpochstoreClusterFillingUp, eval_time: 480m, exp_alerts: []}
+      - alertname: EpochstoreClusterFillingUp
+        eval_time: 600m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: At the growth of the last day, the cluster is full within 14 days.
+              action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
+
+  - name: a reboot is quiet and a node that cannot be scraped fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epochstore-node",instance="a"}', values: 0x5 1x24}
+      - {series: 'up{job="epochstore-node",instance="b"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: EpochstoreNodeNotScraped, eval_time: 10m, exp_alerts: []}
+      - alertname: EpochstoreNodeNotScraped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: epochstore-node, instance: b}
+            exp_annotations:
+              summary: Prometheus cannot scrape b, so the node alerts cannot fire.
+              action: If the node runs, check the scrape configuration, the token, the CA and the firewall.
+
+  - name: a missing scrape job fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: EpochstoreNodeNotScraped, eval_time: 10m, exp_alerts: []}
+      - alertname: EpochstoreNodeNotScraped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: epochstore-node}
+            exp_annotations:
+              summary: Prometheus cannot scrape any storage node, so the node alerts cannot fire.
+              action: If the node runs, check the scrape configuration, the token, the CA and the firewall.

@@ -75,6 +75,48 @@ groups:
           summary: The cluster is more than 85% full.
           action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
 
+  - name: epochstore-diagnostics
+    rules:
+      - alert: EpochstoreNodeSlow
+        expr: max by (node, rack) (max_over_time(epochstore_cluster_slow_node[1m]) and on (instance) epochstore_ledger_is_leader == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is much slower than the others.
+          action: Run epochstore diagnostics, and check the CPU, memory, disk and network of its host.
+
+      - alert: EpochstoreHotBlob
+        expr: max by (digest) ((epochstore_cluster_hot_blob_requests_per_second > 20000 or epochstore_cluster_hot_blob_bytes_per_second > 1e9) and on (instance) epochstore_ledger_is_leader == 1)
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: Blob {{ $labels.digest }} gets over 20,000 requests or 1 GB a second.
+          action: Run epochstore diagnostics for the heaviest clients, and have them cache the blob.
+
+      - alert: EpochstoreHeavyClient
+        expr: max by (address, protocol) ((epochstore_cluster_heavy_client_requests_per_second > 5000 > on (instance) group_left 0.5 * epochstore_cluster_client_requests_per_second or epochstore_cluster_heavy_client_bytes_per_second > 1e9) and on (instance) epochstore_ledger_is_leader == 1)
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: A client at {{ $labels.address }} causes most of the requests, or moves over 1 GB a second.
+          action: Run epochstore diagnostics for its name, and check whether that load is intended.
+
+      - alert: EpochstoreScrubSlow
+        expr: max(epochstore_cluster_scrub_pass_seconds and on (instance) epochstore_ledger_is_leader == 1) > 30 * 86400
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The scrub of some node has stopped, or needs over 30 days for a pass.
+          action: Run epochstore diagnostics for the node. Raise scrub_rate, or check its disk.
+
+      - alert: EpochstoreClusterFillingUp
+        expr: max(epochstore_cluster_free_bytes / avg_over_time(epochstore_cluster_growth_bytes_per_second[1d]) and on (instance) epochstore_ledger_is_leader == 1) < 14 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At the growth of the last day, the cluster is full within 14 days.
+          action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
+
   - name: epochstore-credentials
     rules:
       - alert: EpochstoreCertificateExpiring
@@ -101,6 +143,14 @@ groups:
 
   - name: epochstore-node
     rules:
+      - alert: EpochstoreNodeNotScraped
+        expr: up{job="epochstore-node"} == 0 or absent(up{job="epochstore-node"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot scrape {{ or $labels.instance "any storage node" }}, so the node alerts cannot fire.
+          action: If the node runs, check the scrape configuration, the token, the CA and the firewall.
+
       - alert: EpochstoreDiskUnhealthy
         expr: epochstore_node_disk_healthy == 0
         for: 2m

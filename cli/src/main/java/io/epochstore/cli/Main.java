@@ -2,6 +2,7 @@ package io.epochstore.cli;
 
 import io.epochstore.bench.command.BenchCommand;
 import io.epochstore.cli.admin.BackupCommand;
+import io.epochstore.cli.admin.DiagnosticsCommand;
 import io.epochstore.cli.admin.HistoryCommand;
 import io.epochstore.cli.admin.LocateCommand;
 import io.epochstore.cli.admin.MembersCommand;
@@ -43,6 +44,7 @@ public final class Main {
             GetCommand.class,
             LocateCommand.class,
             StatusCommand.class,
+            DiagnosticsCommand.class,
             NodeCommand.class,
             OperationCommand.class,
             HistoryCommand.class,

@@ -4,6 +4,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.Priority;
 import io.epochstore.net.ChannelHandoff;
+import io.epochstore.net.RemoteAddresses;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -136,6 +137,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         abort();
     }
 
+    String getClientAddress() {
+        return RemoteAddresses.formatHost(channel.remoteAddress());
+    }
+
     boolean isInputEnded() {
         return isInputEnded;
     }
@@ -230,10 +235,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     void writeContent(Payload content, Runnable onWritten) {
         restartTimeout();
+        loop.getRouter().notifyContent(exchange, content.getLength());
         writer.writeContent(content, onWritten);
     }
 
     void writeResponse(byte[] head, byte[] content) {
+        loop.getRouter().notifyContent(exchange, content.length);
         writer.writeMessage(head, content);
         endResponse();
     }
@@ -445,6 +452,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     content.decoderResult().cause()));
             return;
         }
+        loop.getRouter().notifyContent(exchange, content.content().readableBytes());
         bytesSinceProgress += content.content().readableBytes();
         if (bytesSinceProgress >= HttpLimits.MIN_PROGRESS_BYTES) {
             restartTimeout();

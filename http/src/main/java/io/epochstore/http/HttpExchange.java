@@ -71,6 +71,11 @@ public final class HttpExchange {
         return request.method();
     }
 
+    /** Returns the IP address of the connection's other end, which may be a proxy. */
+    public String getClientAddress() {
+        return connection.getClientAddress();
+    }
+
     /** Returns the path as sent, without the query. */
     public String getPath() {
         return target.path();

@@ -19,6 +19,7 @@ public final class Router {
 
     private final List<Route> routes = new ArrayList<>();
     private BiConsumer<HttpExchange, HttpResponseStatus> responseListener = (exchange, status) -> {};
+    private TrafficListener trafficListener = (_, _, _) -> {};
 
     /** Adds a route whose handler runs once the request body, of up to {@link #DEFAULT_MAX_BODY_BYTES}, is in memory. */
     public Router addRoute(HttpMethod method, String pattern, AccessPolicy policy, HttpHandler handler) {
@@ -55,7 +56,19 @@ public final class Router {
         return this;
     }
 
+    public Router setTrafficListener(TrafficListener listener) {
+        trafficListener = listener;
+        return this;
+    }
+
+    void notifyContent(@Nullable HttpExchange exchange, int byteCount) {
+        if (exchange != null && byteCount > 0) {
+            trafficListener.recordTraffic(exchange, 0, byteCount);
+        }
+    }
+
     void notifyResponse(HttpExchange exchange, HttpResponseStatus status) {
+        trafficListener.recordTraffic(exchange, 1, 0);
         responseListener.accept(exchange, status);
     }
 

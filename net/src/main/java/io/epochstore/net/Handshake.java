@@ -40,12 +40,14 @@ final class Handshake {
      * @param clusterId null if the client does not know it yet
      * @param token empty if the client has none
      * @param lane selects the server's thread for the socket
+     * @param clientName names a client in the diagnostics; empty if the caller is a storage node or a ledger member
      */
     record Hello(
             @Nullable UUID clusterId,
             String targetName,
             String token,
-            @Since(2) Lane lane) {
+            @Since(2) Lane lane,
+            @Since(2) String clientName) {
         @Override
         public String toString() {
             return "Hello[clusterId=%s, targetName=%s]".formatted(clusterId, targetName);

@@ -39,6 +39,7 @@ public final class NettyTransport implements Transport {
     private final List<ClientConnection> activeConnections = new ArrayList<>();
     private final @Nullable InetSocketAddress localAddress;
     private @Nullable UUID clusterId;
+    private String clientName = "pid " + ProcessHandle.current().pid();
     private EventLoop.@Nullable Timer sweepTimer;
     private long nextSweepNanos;
     private long nextFullSweepNanos;
@@ -76,6 +77,12 @@ public final class NettyTransport implements Transport {
         nextFullSweepNanos = loop.readNanos();
     }
 
+    /** Declares, before the first request, that this process is a node or a member. Servers then count it as no client. */
+    public NettyTransport markAsServer() {
+        clientName = "";
+        return this;
+    }
+
     @Override
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
@@ -84,7 +91,7 @@ public final class NettyTransport implements Transport {
         ClientConnection connection = connections.get(target);
         if (connection == null || connection.isReplaceable(nowNanos)) {
             var hello = new Handshake.Hello(
-                    clusterId, target.name(), credentials == null ? "" : credentials.getToken(), lane);
+                    clusterId, target.name(), credentials == null ? "" : credentials.getToken(), lane, clientName);
             connection = new ClientConnection(loop, this, target, hello, connection);
             connections.put(target, connection);
             connection.connect(credentials);

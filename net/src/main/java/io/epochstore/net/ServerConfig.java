@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.rpc.RequestObserver;
 import io.epochstore.net.security.Credentials;
 import java.net.InetSocketAddress;
 import java.util.UUID;
@@ -22,7 +23,8 @@ public record ServerConfig(
         int port,
         @Nullable Credentials credentials,
         boolean isInsecureAllowed,
-        IntFunction<@Nullable String> nodeNames) {
+        IntFunction<@Nullable String> nodeNames,
+        RequestObserver observer) {
 
     /** Creates the configuration of a port whose requests name no node ID. */
     public ServerConfig(
@@ -32,11 +34,15 @@ public record ServerConfig(
             int port,
             @Nullable Credentials credentials,
             boolean isInsecureAllowed) {
-        this(clusterId, name, host, port, credentials, isInsecureAllowed, _ -> null);
+        this(clusterId, name, host, port, credentials, isInsecureAllowed, _ -> null, RequestObserver.NONE);
     }
 
     public ServerConfig withNodeNames(IntFunction<@Nullable String> newNodeNames) {
-        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, newNodeNames);
+        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, newNodeNames, observer);
+    }
+
+    public ServerConfig withObserver(RequestObserver newObserver) {
+        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, nodeNames, newObserver);
     }
 
     InetSocketAddress resolveAddress() {

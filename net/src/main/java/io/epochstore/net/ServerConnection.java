@@ -7,6 +7,7 @@ import io.epochstore.core.admission.RequestClass;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.message.ClientIdentity;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -48,6 +49,9 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     /** Null until the handshake has succeeded. */
     private @Nullable Caller caller;
+
+    /** Null if the caller is a storage node or a ledger member. */
+    private @Nullable ClientIdentity client;
 
     private boolean hasFailed;
 
@@ -214,7 +218,10 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     @Override
     public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
-        handler.handleRequest(request, deadlineNanos, responder);
+        handler.handleRequest(
+                request,
+                deadlineNanos,
+                config.observer().observeRequest(client, request, admission.getSendNanos(), responder));
     }
 
     @Override
@@ -258,9 +265,21 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
             Caller newCaller = Caller.authenticate(config.credentials(), session, hello.token(), config.nodeNames());
             if (checkCaller(newCaller)) {
                 caller = newCaller;
+                client = identifyClient(envelope);
                 writeStatus(null);
             }
         }
+    }
+
+    /** Version 1 has no client names. With TLS, a caller with a token is a client whatever it claims. */
+    private @Nullable ClientIdentity identifyClient(Handshake.Envelope<Handshake.Hello> envelope) {
+        Handshake.Hello hello = envelope.body();
+        if (envelope.version() > 1
+                && hello.clientName().isEmpty()
+                && hello.token().isEmpty()) {
+            return null;
+        }
+        return new ClientIdentity("rpc", RemoteAddresses.formatHost(getRemoteAddress()), hello.clientName());
     }
 
     /** Selects the highest common version, or ends the connection and returns false if there is none. */

@@ -43,7 +43,7 @@ class FrameFormatTest {
     @Test
     void handshakeHasTheDocumentedBytes() {
         assertThat(HexFormat.of().formatHex(RawConnection.encodeHello(new ProcessVersion("1.0", 2, 3), Lane.BULK)))
-                .isEqualTo("00000018" + "0000000000000000" + "45505354" + "0003" + "00000001" + "03312e30" + "0203");
+                .isEqualTo("00000019" + "0000000000000000" + "45505354" + "0003" + "0000000100" + "03312e30" + "0203");
     }
 
     @Test

@@ -28,7 +28,8 @@ final class RawConnection implements AutoCloseable {
     }
 
     static byte[] encodeHello(ProcessVersion sender, Lane lane) {
-        var envelope = new Handshake.Envelope<>(sender.maxVersion(), new Handshake.Hello(null, "", "", lane), sender);
+        var envelope =
+                new Handshake.Envelope<>(sender.maxVersion(), new Handshake.Hello(null, "", "", lane, ""), sender);
         return encodeFrame(Handshake.FRAME_ID, Handshake.HELLO_CODEC.encode(envelope));
     }
 

@@ -21,6 +21,7 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.node.diagnostics.DiagnosticsReporter;
 import io.epochstore.node.membership.ControlHandler;
 import io.epochstore.node.membership.HeartbeatSender;
 import io.epochstore.node.membership.LeaseKeeper;
@@ -68,6 +69,7 @@ public final class StorageNode implements RequestHandler {
     private final TrafficMeter writeMeter = new TrafficMeter();
     private final RetryMeter retryMeter;
 
+    private final LedgerDirectory directory;
     private final ViewPersister persister;
     private final Registrar registrar;
     private final MapWatcher mapWatcher;
@@ -104,7 +106,7 @@ public final class StorageNode implements RequestHandler {
         view.addListener(map -> applyClusterVersion(map, config.version()));
         view.addListener(this::applyMapToStore);
 
-        var directory = new LedgerDirectory(config.ledgerSeeds());
+        directory = new LedgerDirectory(config.ledgerSeeds());
         persister = new ViewPersister(context, directory, config.version());
         mapWatcher = new MapWatcher(context, directory);
         majorityCheck = new MajorityCheck(context, directory, mapWatcher, probeSocket);
@@ -149,6 +151,11 @@ public final class StorageNode implements RequestHandler {
             readMeter.closeWindow();
             writeMeter.closeWindow();
         });
+    }
+
+    /** Starts the reports for operators, which the protocol does not need. */
+    public void startDiagnostics(DiagnosticsReporter.Sources sources) {
+        new DiagnosticsReporter(context, directory, sources, sync::getMovedBytes).start();
     }
 
     @Override

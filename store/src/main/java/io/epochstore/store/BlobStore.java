@@ -154,6 +154,8 @@ public interface BlobStore {
 
     StoreStatus getStatus();
 
+    StoreActivity getActivity();
+
     /** A large blob on its way to its own file. Nothing of it is visible, or survives a restart, before its commit. */
     interface Upload {
         /** Returns {@code OK}, or the first failure, such as that the space for the blob could not be reserved. */

@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Limits;
 import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.Partition;
 import io.epochstore.store.index.PartitionLog;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ final class Scrubber {
     private boolean isRunning;
     private int partition;
     private long lastSequence;
+    private boolean isBetweenPasses;
+    private long verifiedBytes;
 
     Scrubber(StoreContext context, BlobVerifier verifier, int partition) {
         this.context = context;
@@ -28,6 +31,23 @@ final class Scrubber {
 
     int getPartition() {
         return partition;
+    }
+
+    StoreActivity.Scrub computeProgress() {
+        long passBytes = 0;
+        long totalBytes = 0;
+        for (Partition next = context.index().findPartitionFrom(0);
+                next != null;
+                next = context.index().findPartitionFrom(next.getId() + 1)) {
+            PartitionLog log = next.getLog();
+            totalBytes += log.getByteCount();
+            if (isBetweenPasses || next.getId() < partition) {
+                passBytes += log.getByteCount();
+            } else if (next.getId() == partition && log.getLength() > 0) {
+                passBytes += (long) ((double) log.getByteCount() * log.findIndexAfter(lastSequence) / log.getLength());
+            }
+        }
+        return new StoreActivity.Scrub(verifiedBytes, passBytes, totalBytes);
     }
 
     void setRate(long bytesPerSecond) {
@@ -45,7 +65,8 @@ final class Scrubber {
             return;
         }
         List<Verification> verifications = unfinished.isEmpty() ? beginNextVerifications() : unfinished;
-        if (verifications.isEmpty()) {
+        isBetweenPasses = verifications.isEmpty();
+        if (isBetweenPasses) {
             context.loop().schedule(PASS_INTERVAL_NANOS, () -> runStep(List.of()));
             return;
         }
@@ -59,6 +80,10 @@ final class Scrubber {
 
     private void completeStep(List<Verification> verifications, long startNanos) {
         verifications.stream().filter(Verification::isDone).forEach(verifier::applyResult);
+        verifiedBytes += verifications.stream()
+                .mapToLong(verification ->
+                        verification.copy.size() / Math.max(1, RecordFormat.countChunks(verification.copy.size())))
+                .sum();
         long chargedBytes = verifications.stream()
                 .mapToLong(verification -> Verification.getChargeBytes(verification.copy))
                 .sum();

@@ -390,6 +390,11 @@ public final class SegmentStore implements BlobStore {
                 context.tasks().getStallNanos());
     }
 
+    @Override
+    public StoreActivity getActivity() {
+        return new StoreActivity(index.getAddedBytes(), index.getAddedDiskBytes(), scrubber.computeProgress());
+    }
+
     private void checkWrite(long size, long maxSize) {
         if (!isActive) {
             throw new IllegalStateException("the store is not activated");

@@ -51,6 +51,23 @@ final class DamageTest {
     }
 
     @Test
+    void activityShowsScrubProgressAndCountsNoDuplicate() {
+        List<TestBlob> blobs = fixture.storeBlobs(10, 1 << 16);
+        fixture.writeBlob(blobs.getFirst());
+        assertThat(fixture.store.getActivity().addedBytes()).isEqualTo(10 << 16);
+
+        fixture.store.setScrubRate(1 << 16);
+        fixture.runForSeconds(5);
+        StoreActivity.Scrub scrub = fixture.store.getActivity().scrub();
+        assertThat(List.of(scrub.passBytes(), scrub.verifiedBytes()))
+                .allMatch(bytes -> bytes >= 5 << 16 && bytes <= 6 << 16);
+
+        fixture.runForSeconds(7);
+        assertThat(fixture.store.getActivity().scrub())
+                .isEqualTo(new StoreActivity.Scrub(10 << 16, 10 << 16, 10 << 16));
+    }
+
+    @Test
     void scrubFindsContentThatOnlyItsDigestRejects() {
         TestBlob mislabeled = new TestBlob(Digest.compute(new byte[1]), new byte[2]);
         fixture.writeBlob(mislabeled);

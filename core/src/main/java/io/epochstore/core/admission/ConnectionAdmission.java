@@ -67,6 +67,7 @@ public final class ConnectionAdmission {
     // The request whose header was offered last.
     private RequestClass requestClass = RequestClass.QUERY;
     private int requestBytes;
+    private long sendNanos;
     private long deadlineNanos;
     private boolean isDeferred;
     private boolean isBodyReserved;
@@ -96,7 +97,7 @@ public final class ConnectionAdmission {
         if (!clientTiming.hasSample()) {
             loop.execute(() -> isAgeKnown = true);
         }
-        long sendNanos = nowNanos - clientTiming.estimateAgeNanos(timing, nowNanos);
+        sendNanos = nowNanos - clientTiming.estimateAgeNanos(timing, nowNanos);
         requestClass = offeredClass;
         requestBytes = REQUEST_OVERHEAD_BYTES + bodyBytes;
         deadlineNanos = requestClass == RequestClass.CONTROL
@@ -109,7 +110,7 @@ public final class ConnectionAdmission {
         if (isLargeBody(bodyBytes)) {
             return reserveBody();
         }
-        if (server.shedder.shouldShed(loopDelayNanos, nowNanos) && !tryExempt(sendNanos, nowNanos)) {
+        if (server.shedder.shouldShed(loopDelayNanos, nowNanos) && !tryExempt(nowNanos)) {
             refuseRequest(requestId, server.delayFailure);
             return Verdict.REFUSED;
         }
@@ -138,6 +139,11 @@ public final class ConnectionAdmission {
             return;
         }
         dispatchRequest(requestId, request, deadlineNanos, account, byteCount);
+    }
+
+    /** Returns when the client sent the request that was offered last, on the loop's clock. */
+    public long getSendNanos() {
+        return sendNanos;
     }
 
     /** Answers the offered request without starting it. */
@@ -178,7 +184,7 @@ public final class ConnectionAdmission {
     }
 
     /** A request that was sent a moment ago is served even by a slow loop, so shedding never reduces goodput to zero. */
-    private boolean tryExempt(long sendNanos, long nowNanos) {
+    private boolean tryExempt(long nowNanos) {
         if (requestClass == RequestClass.CONTROL
                 || requestClass == RequestClass.TRANSFER
                 || (isAgeKnown && nowNanos - sendNanos <= ServerAdmission.TARGET_DELAY_NANOS)) {

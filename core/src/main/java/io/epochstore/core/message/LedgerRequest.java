@@ -117,4 +117,9 @@ public sealed interface LedgerRequest extends Request {
      */
     @Tag(32)
     record ProbeMajority(int nodeId) implements LedgerRequest {}
+
+    /** Sent by a registered node to every member each {@link NodeDiagnostics#INTERVAL_NANOS}. Answered by {@link Response.Done}. */
+    @Tag(39)
+    @Since(2)
+    record ReportDiagnostics(int nodeId, long incarnation, NodeDiagnostics diagnostics) implements LedgerRequest {}
 }

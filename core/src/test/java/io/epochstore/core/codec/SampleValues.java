@@ -56,6 +56,7 @@ final class SampleValues {
         return switch (valueType.getSimpleName()) {
             case "long", "Long" -> number;
             case "int", "Integer" -> (int) number;
+            case "double" -> (double) number;
             case "boolean" -> number % 2 == 0;
             case "String" -> "é" + number;
             case "UUID" -> new UUID(number, ~number);

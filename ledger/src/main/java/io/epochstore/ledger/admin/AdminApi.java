@@ -59,6 +59,7 @@ public final class AdminApi implements AutoCloseable {
         Queries queries = new Queries(context);
         addQuery(AdminRoute.CLUSTER, queries::describeCluster);
         addQuery(AdminRoute.NODES, queries::listNodes);
+        addQuery(AdminRoute.DIAGNOSTICS, queries::describeDiagnostics);
         addQuery(AdminRoute.HISTORY, queries::listHistory);
         addQuery(AdminRoute.OPERATIONS, queries::listOperations);
         addQuery(AdminRoute.OPERATION, queries::describeOperation);

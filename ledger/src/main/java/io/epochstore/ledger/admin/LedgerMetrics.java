@@ -1,6 +1,7 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
@@ -28,7 +29,11 @@ import java.util.stream.Stream;
 /** The Prometheus metrics of one member. A scrape reads local state only, so it also works without a majority. */
 final class LedgerMetrics {
     private record Sample(
-            ClusterStatus cluster, List<NodeStatus> nodes, MemberStatus member, CredentialReport credentials) {}
+            ClusterStatus cluster,
+            List<NodeStatus> nodes,
+            Diagnostics diagnostics,
+            MemberStatus member,
+            CredentialReport credentials) {}
 
     private record Series(MultiGauge gauge, Function<Sample, Stream<MultiGauge.Row<?>>> rows) {}
 
@@ -46,6 +51,10 @@ final class LedgerMetrics {
         addMemberSeries();
         addClusterSeries();
         addNodeSeries();
+        for (DiagnosticsMetrics.Definition metric : DiagnosticsMetrics.DEFINITIONS) {
+            addSeries(
+                    metric.name(), metric.description(), sample -> metric.rows().apply(sample.diagnostics()));
+        }
     }
 
     synchronized void sendMetrics(HttpExchange exchange) throws IOException {
@@ -54,6 +63,7 @@ final class LedgerMetrics {
         Sample sample = new Sample(
                 cluster.withAddedChecks(credentials.listHealthChecks()),
                 context.askCoordinator(LedgerAdmin::listNodes),
+                context.askCoordinator(LedgerAdmin::describeDiagnostics),
                 context.member().getStatus(),
                 credentials);
         movedBytes.set(sample.cluster().bytesMoved());

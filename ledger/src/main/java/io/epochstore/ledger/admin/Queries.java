@@ -2,6 +2,7 @@ package io.epochstore.ledger.admin;
 
 import io.epochstore.admin.api.BlobLocation;
 import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.admin.api.History;
 import io.epochstore.admin.api.HistoryEntry;
@@ -62,6 +63,10 @@ final class Queries {
 
     NodeList listNodes(HttpExchange exchange) throws IOException {
         return new NodeList(context.askCoordinator(LedgerAdmin::listNodes));
+    }
+
+    Diagnostics describeDiagnostics(HttpExchange exchange) throws IOException {
+        return context.askCoordinator(LedgerAdmin::describeDiagnostics);
     }
 
     /** Needs no fresh state, since a client takes the map from the nodes themselves. */

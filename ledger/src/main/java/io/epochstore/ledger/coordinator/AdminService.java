@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
@@ -13,6 +14,8 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.ledger.diagnostics.DiagnosticsReport;
+import io.epochstore.ledger.diagnostics.ReportTable;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
@@ -46,6 +49,7 @@ final class AdminService implements LedgerAdmin {
     private final Transport transport;
     private final LocalLedger ledger;
     private final HeartbeatTable heartbeats;
+    private final ReportTable diagnostics;
     private final Supplier<MemberFacts> memberFacts;
     private final NavigableMap<Long, Long> totalBytesByOperationId = new TreeMap<>();
 
@@ -54,11 +58,13 @@ final class AdminService implements LedgerAdmin {
             Transport transport,
             LocalLedger ledger,
             HeartbeatTable heartbeats,
+            ReportTable diagnostics,
             Supplier<MemberFacts> memberFacts) {
         this.loop = loop;
         this.transport = transport;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
+        this.diagnostics = diagnostics;
         this.memberFacts = memberFacts;
     }
 
@@ -181,10 +187,20 @@ final class AdminService implements LedgerAdmin {
     @Override
     public void describeCluster(Consumer<ClusterStatus> callback) {
         MemberFacts facts = memberFacts.get();
-        buildView(report -> report.describeCluster(facts), view -> {
+        DiagnosticsReport measured = getDiagnosticsSnapshot();
+        buildView(report -> report.describeCluster(facts).withAddedChecks(measured.listHealthChecks()), view -> {
             recordTotalBytes(view.operations());
             callback.accept(view);
         });
+    }
+
+    @Override
+    public void describeDiagnostics(Consumer<Diagnostics> callback) {
+        loop.offload(getDiagnosticsSnapshot()::describeDiagnostics, callback);
+    }
+
+    private DiagnosticsReport getDiagnosticsSnapshot() {
+        return diagnostics.getSnapshot(ledger.getState(), heartbeats::observeCluster, loop.readNanos());
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.diagnostics.ReportTable;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogListener;
 import io.epochstore.ledger.log.LogStatus;
@@ -45,6 +46,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     private final MapPublisher publisher;
     private final ProbeResponder probes;
     private final HeartbeatTable heartbeats;
+    private final ReportTable diagnostics = new ReportTable();
     private final MovedBytesRecorder movedBytes;
     private final Registrar registrar;
     private final ReportBatcher reports;
@@ -73,7 +75,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         fullnessDetector = new FullnessDetector(loop, ledger);
         reachabilityProbe = new ReachabilityProbe(loop, transport, ledger, heartbeats);
         placement = new PlacementDriver(loop, transport, ledger, heartbeats);
-        admin = new AdminService(loop, transport, ledger, heartbeats, this::collectMemberFacts);
+        admin = new AdminService(loop, transport, ledger, heartbeats, diagnostics, this::collectMemberFacts);
     }
 
     /** Starts the timers. Called once, on the loop. */
@@ -106,6 +108,10 @@ public final class Coordinator implements RequestHandler, LogListener {
         switch (request) {
             case LedgerRequest.ProbeMajority probe -> responder.accept(probes.answerProbe(probe));
             case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
+            case LedgerRequest.ReportDiagnostics report -> {
+                diagnostics.recordReport(ledger.getMap(), report, loop.readNanos());
+                responder.accept(Response.DONE);
+            }
             case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
             case LedgerRequest.Register register -> registrar.handleRegister(register, responder);
             default ->

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
@@ -43,6 +44,8 @@ public interface LedgerAdmin {
     LedgerState getState();
 
     void describeCluster(Consumer<ClusterStatus> callback);
+
+    void describeDiagnostics(Consumer<Diagnostics> callback);
 
     void listNodes(Consumer<List<NodeStatus>> callback);
 

@@ -54,7 +54,8 @@ public record LedgerConfig(
     }
 
     NettyTransport createTransport(NettyEventLoop loop) {
-        return new NettyTransport(loop, clusterId, credentials == null ? null : credentials.getPeerCredentials());
+        return new NettyTransport(loop, clusterId, credentials == null ? null : credentials.getPeerCredentials())
+                .markAsServer();
     }
 
     /** Leaves out the secrets. */

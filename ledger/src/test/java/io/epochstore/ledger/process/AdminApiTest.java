@@ -47,6 +47,10 @@ class AdminApiTest {
                             .requireStatus(200)
                             .get("seeds"))
                     .hasSize(3);
+            assertThat(ledger.awaitFresh(follower, "/v1/diagnostics")
+                            .get("node_count")
+                            .asInt())
+                    .isEqualTo(3);
             checkVersions(ledger, follower);
             ledger.awaitFresh(follower, "/v1/maintenance-batch?nodes=node-1&max_count=1");
 

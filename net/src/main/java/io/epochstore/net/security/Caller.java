@@ -121,6 +121,7 @@ public final class Caller {
                 register.profile().endpoint().name();
             case LedgerRequest.ProbeMajority probe -> nodeNames.apply(probe.nodeId());
             case LedgerRequest.Heartbeat heartbeat -> nodeNames.apply(heartbeat.nodeId());
+            case LedgerRequest.ReportDiagnostics report -> nodeNames.apply(report.nodeId());
             case SyncRequest.PullLogs pull -> nodeNames.apply(pull.pullerId());
             case SyncRequest.AnnounceLogs announcement -> nodeNames.apply(announcement.sourceId());
             case SyncRequest.ConfirmHeld confirmation -> {

@@ -167,7 +167,8 @@ public final class Gateway implements AutoCloseable {
         loop.execute(isBulk ? ThreadPriority::lowerCurrentThread : TimeSlice::shortenSlice);
         Credentials credentials = config.credentials();
         var transport = new NettyTransport(
-                loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials());
+                        loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials())
+                .markAsServer();
         var client = new ProtocolClient(
                 loop,
                 new LocalReadTransport(loop, transport, endpoint, replica),
@@ -202,6 +203,7 @@ public final class Gateway implements AutoCloseable {
                         "/metrics",
                         config.createAccessPolicy(Role.ADMIN_READ),
                         exchange -> status.handleMetrics(exchange, loop))
+                .setTrafficListener(new HttpMeter(monitor.getLoadMeter()))
                 .setResponseListener(this::recordResponse);
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.node.diagnostics.LoadMeter;
 import io.epochstore.store.StoreStatus;
 import java.util.function.Consumer;
 
@@ -19,6 +20,8 @@ public interface NodeMonitor {
     long getReportedEpoch();
 
     boolean isSuspected(int nodeId);
+
+    LoadMeter getLoadMeter();
 
     /** Calls {@code callback} on the replica's loop. */
     void takeSnapshot(Consumer<Snapshot> callback);

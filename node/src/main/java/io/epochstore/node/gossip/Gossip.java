@@ -39,6 +39,7 @@ public final class Gossip implements Suspicion {
     private final DatagramTransport transport;
     private final PeerTable peers;
     private final Prober prober;
+    private final ProbeLog probeLog;
     private final RumorQueue rumorQueue = new RumorQueue();
     private BooleanSupplier isDiskHealthy = () -> true;
     private List<NodeInfo> members = List.of();
@@ -54,6 +55,7 @@ public final class Gossip implements Suspicion {
         this.transport = transport;
         this.peers = new PeerTable(loop);
         this.prober = new Prober(loop, peers, new ProberLink());
+        this.probeLog = new ProbeLog(loop);
     }
 
     /** Starts the protocol. While {@code isDiskHealthy} is false, this node answers no ping and refutes nothing. */
@@ -95,12 +97,16 @@ public final class Gossip implements Suspicion {
         return peers.getSuspectedIds();
     }
 
+    public ProbeLog getProbeLog() {
+        return probeLog;
+    }
+
     private void runPeriod() {
         if (--periodsUntilProbe <= 0) {
             periodsUntilProbe = prober.getHealthMultiplier();
             Peer target = peers.selectProbeTarget();
             if (target != null) {
-                prober.probePeer(target);
+                probeLog.recordPing(prober.probePeer(target), target.getId());
             }
         }
         Peer suspect = peers.selectRecheckTarget();
@@ -137,7 +143,10 @@ public final class Gossip implements Suspicion {
                 }
             }
             case Datagram.RelayPing request -> prober.relayPing(sender, request);
-            case Datagram.Ack(long sequence) -> prober.handleAck(sequence);
+            case Datagram.Ack(long sequence) -> {
+                probeLog.recordAck(sequence);
+                prober.handleAck(sequence);
+            }
             case Datagram.Nack(long sequence) -> prober.handleNack(sequence);
             case Datagram.RumorsOnly() -> {}
         }

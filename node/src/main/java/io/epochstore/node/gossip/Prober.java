@@ -51,8 +51,8 @@ final class Prober {
         multiplier = Math.clamp(multiplier + delta, 1, MAX_MULTIPLIER);
     }
 
-    /** Probes {@code target}. A suspect that this node has already failed to reach gets only a direct ping. */
-    void probePeer(Peer target) {
+    /** Probes {@code target}. A suspect that this node has already failed to reach gets only a direct ping. Returns the ping's sequence. */
+    long probePeer(Peer target) {
         long generation = target.generation;
         PendingPing ping = sendPing(target, () -> adjustHealthMultiplier(-1));
         ping.scheduleTimeout(DIRECT_TIMEOUT_NANOS * multiplier, () -> {
@@ -62,6 +62,7 @@ final class Prober {
                 probeThroughRelays(target, generation, ping);
             }
         });
+        return ping.sequence;
     }
 
     void relayPing(Peer requester, Datagram.RelayPing request) {

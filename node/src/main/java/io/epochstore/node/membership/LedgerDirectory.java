@@ -34,7 +34,7 @@ public final class LedgerDirectory {
     }
 
     /** Returns the members, or the seeds until the membership is known. */
-    List<Endpoint> listMembers() {
+    public List<Endpoint> listMembers() {
         return members;
     }
 

@@ -136,7 +136,11 @@ public final class NodeProcess implements AutoCloseable {
                 replica));
         var cacheHandler = new CacheHandler(loop, entries.getHandler());
         RpcServer rpcServer = resources.addResource(RpcServer.start(
-                loop, createServerConfig(config.rpcPort()).withNodeNames(replica::findNodeName), cacheHandler));
+                loop,
+                createServerConfig(config.rpcPort())
+                        .withNodeNames(replica::findNodeName)
+                        .withObserver(replica.getRpcMeter()),
+                cacheHandler));
         var datagrams =
                 resources.addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));
         Endpoint endpoint = new Endpoint(config.name(), config.advertisedHost(), rpcServer.getPort());
@@ -162,7 +166,8 @@ public final class NodeProcess implements AutoCloseable {
                 : config.dataDirectory().toFile().getTotalSpace();
         profile = new NodeProfile(endpoint, gateway.getUrl(), config.rack(), config.host(), capacityBytes);
         var transport = new NettyTransport(
-                loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials());
+                        loop, config.clusterId(), credentials == null ? null : credentials.getPeerCredentials())
+                .markAsServer();
         entries.start(transport);
         replica.startNode(
                 new NodeConfig(

@@ -13,6 +13,9 @@ import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.node.StorageNode;
+import io.epochstore.node.diagnostics.DiagnosticsReporter;
+import io.epochstore.node.diagnostics.LoadMeter;
+import io.epochstore.node.diagnostics.RpcMeter;
 import io.epochstore.node.gateway.NodeMonitor;
 import io.epochstore.node.gossip.Gossip;
 import io.epochstore.node.membership.NodeConfig;
@@ -20,6 +23,7 @@ import io.epochstore.node.membership.StopCause;
 import io.epochstore.store.BlobStore;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,9 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     private final NettyEventLoop loop;
     private final BlobStore store;
+    private final LoadMeter loadMeter =
+            new LoadMeter(() -> ThreadLocalRandom.current().nextDouble());
+    private final RpcMeter rpcMeter;
     private final CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
 
     /** The live view of {@link Gossip#getSuspectedNodeIds}, once the node has started. */
@@ -39,6 +46,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
     ReplicaHost(NettyEventLoop loop, BlobStore store) {
         this.loop = loop;
         this.store = store;
+        rpcMeter = new RpcMeter(loop, loadMeter);
     }
 
     /** Creates and starts the node on the loop. */
@@ -58,6 +66,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             node.addMapListener(mapListener);
             node.addMapListener(map -> loop.setPollInterval(map.settings().getValue(Setting.POLL_INTERVAL)));
             node.start();
+            node.startDiagnostics(new DiagnosticsReporter.Sources(loadMeter, rpcMeter, gossip.getProbeLog()));
             gossip.start(node::isDiskHealthy);
             suspectedNodeIds = gossip.getSuspectedNodeIds();
             startedNode.complete(node);
@@ -87,6 +96,15 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
         ClusterMap map = node == null ? null : node.findMap();
         NodeInfo entry = map == null ? null : map.findNode(nodeId);
         return entry == null ? null : entry.name();
+    }
+
+    RpcMeter getRpcMeter() {
+        return rpcMeter;
+    }
+
+    @Override
+    public LoadMeter getLoadMeter() {
+        return loadMeter;
     }
 
     @Override

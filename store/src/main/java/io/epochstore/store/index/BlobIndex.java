@@ -35,6 +35,8 @@ public final class BlobIndex {
     private long writeBarrierVersion;
     private long removalVersion;
     private long removalCount;
+    private long addedBytes;
+    private long addedDiskBytes;
 
     BlobIndex(PagePool pool, long hashKey, Checkpoint checkpoint) {
         this.pool = pool;
@@ -121,6 +123,9 @@ public final class BlobIndex {
         version++;
         if (replaced != null) {
             removalVersion = version;
+        } else {
+            addedBytes += copy.size();
+            addedDiskBytes += copy.getDiskBytes();
         }
         return replaced;
     }
@@ -266,6 +271,15 @@ public final class BlobIndex {
             damagedCount += partition.log.getDamagedCount();
         }
         return new Totals(blobCount, byteCount, damagedCount);
+    }
+
+    /** Returns a counter of the content of the copies that replaced none. */
+    public long getAddedBytes() {
+        return addedBytes;
+    }
+
+    public long getAddedDiskBytes() {
+        return addedDiskBytes;
     }
 
     public long getMemoryBytes() {

@@ -20,6 +20,10 @@ class MonitoringTest {
     private static final Path RULE_DIRECTORY = Commands.CHECKOUT.resolve("deploy/prometheus");
     private static final Pattern METRIC_NAME = Pattern.compile("\\bepochstore_\\w+");
 
+    /** These exist only while a node is slow or a client is active. {@link DiagnosticsTest} checks them. */
+    private static final Pattern RANKING_METRIC_NAME =
+            Pattern.compile("epochstore_cluster_(slow_node|(hot_blob|heavy_client)_(requests|bytes)_per_second)");
+
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
@@ -56,7 +60,9 @@ class MonitoringTest {
 
         String references = Files.readString(RULE_DIRECTORY.resolve("alerts.yml"))
                 + Files.readString(Commands.CHECKOUT.resolve("docs/monitoring.md"));
-        assertThat(listMetricNames(nodeMetrics + scrapeMetrics(leaderName))).containsAll(listMetricNames(references));
+        assertThat(listMetricNames(nodeMetrics + scrapeMetrics(leaderName)))
+                .containsAll(
+                        listMetricNames(RANKING_METRIC_NAME.matcher(references).replaceAll("")));
     }
 
     private String scrapeMetrics(String processName) {
