@@ -1,5 +1,7 @@
 package io.epochstore.grpc;
 
+import io.epochstore.core.message.ClientIdentity;
+import io.epochstore.net.RemoteAddresses;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,8 @@ final class CallDispatcher extends HandlerRegistry {
     private record AddressPair(
             @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
 
+    private static final Metadata.Key<String> USER_AGENT =
+            Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
     private static final long MAX_SWEEP_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
     private final GrpcServer.Config config;
@@ -58,20 +63,24 @@ final class CallDispatcher extends HandlerRegistry {
     private <Q, R> ServerCall.Listener<Q> startCall(
             GrpcRoute<Q, R> route, ServerCall<Q, R> serverCall, Metadata headers) {
         String methodName = String.valueOf(route.method().getBareMethodName());
-        Consumer<Status.Code> statusListener = code -> config.statusListener().accept(methodName, code.name());
+        Attributes attributes = serverCall.getAttributes();
+        SocketAddress remoteAddress = attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+        String userAgent = Objects.requireNonNullElse(headers.get(USER_AGENT), "");
+        var meter = new CallMeter(
+                config.trafficListener(),
+                new ClientIdentity("grpc", RemoteAddresses.formatHost(remoteAddress), userAgent));
+        Consumer<Status.Code> statusListener = code -> {
+            meter.recordEnd();
+            config.statusListener().accept(methodName, code.name());
+        };
         Status refusal = admission.findRefusal(headers, route.role());
         if (refusal != null) {
             statusListener.accept(refusal.getCode());
             serverCall.close(refusal, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), statusListener);
-        Attributes attributes = serverCall.getAttributes();
-        openCalls.put(
-                call,
-                new AddressPair(
-                        attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                        attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), meter, statusListener);
+        openCalls.put(call, new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress));
         scheduleSweep();
         return call.startReceiving(route.listenerFactory().apply(call), () -> openCalls.remove(call));
     }

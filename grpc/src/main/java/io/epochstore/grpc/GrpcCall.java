@@ -22,6 +22,7 @@ public final class GrpcCall<R> {
     private final EventLoop loop;
     private final ServerCall<?, R> call;
     private final CallMemory memory;
+    private final CallMeter meter;
     private final Consumer<Status.Code> statusListener;
     private Runnable endListener = () -> {};
     private @Nullable Runnable writableCallback;
@@ -33,11 +34,21 @@ public final class GrpcCall<R> {
     private long lastProgressNanos;
     private long bytesSinceProgress;
 
-    GrpcCall(EventLoop loop, ServerCall<?, R> call, CallMemory memory, Consumer<Status.Code> statusListener) {
+    GrpcCall(
+            EventLoop loop,
+            ServerCall<?, R> call,
+            CallMemory memory,
+            CallMeter meter,
+            Consumer<Status.Code> statusListener) {
         this.loop = loop;
         this.call = call;
         this.memory = memory;
+        this.meter = meter;
         this.statusListener = statusListener;
+    }
+
+    public CallMeter getMeter() {
+        return meter;
     }
 
     public boolean isEnded() {

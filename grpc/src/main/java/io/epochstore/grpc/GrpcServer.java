@@ -30,7 +30,8 @@ public final class GrpcServer {
             MemoryBudget budget,
             @Nullable Authorizer authorizer,
             Duration timeout,
-            BiConsumer<String, String> statusListener) {}
+            BiConsumer<String, String> statusListener,
+            CallMeter.Listener trafficListener) {}
 
     private final Config config;
     private final Supplier<List<GrpcRoute<?, ?>>> routeSupplier;

@@ -119,11 +119,12 @@ class GrpcServerTest {
     }
 
     private void startServer(Duration timeout) {
-        server = new GrpcServer(new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}), () -> {
-            routeLoadCount.incrementAndGet();
-            return List.of(GrpcRoute.createForSingleRequest(
-                    CacheMethods.READ, Role.READ, (_, call) -> sendLargeResponse(call)));
-        });
+        server = new GrpcServer(
+                new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}), () -> {
+                    routeLoadCount.incrementAndGet();
+                    return List.of(GrpcRoute.createForSingleRequest(
+                            CacheMethods.READ, Role.READ, (_, call) -> sendLargeResponse(call)));
+                });
         Channel listener = ServerSockets.bindChannel(
                 ServerSockets.createBootstrap(
                         loop.getNettyLoop(),

@@ -71,6 +71,14 @@ public final class LoadMeter {
         }
     }
 
+    /** Draws a sample and records it, for a caller that has all arguments at no cost. */
+    public void recordTraffic(ClientIdentity client, @Nullable Digest digest, int requestCount, long byteCount) {
+        double probability = drawSample(requestCount, byteCount);
+        if (probability > 0) {
+            recordSample(probability, client, digest, requestCount, byteCount);
+        }
+    }
+
     /** Starts a new window, and returns the last one's load with up to {@code maxCount} blobs and as many clients. */
     public NodeDiagnostics.Load closeWindow(int maxCount) {
         LoadEstimate closedTotal;

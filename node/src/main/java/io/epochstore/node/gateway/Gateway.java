@@ -90,7 +90,8 @@ public final class Gateway implements AutoCloseable {
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();
-        grpc = new GrpcEndpoint(credentials == null ? null : credentials.getAuthorizer(), counters);
+        grpc = new GrpcEndpoint(
+                credentials == null ? null : credentials.getAuthorizer(), counters, monitor.getLoadMeter());
         try {
             server = new HttpServer(
                     config.listenAddress(),

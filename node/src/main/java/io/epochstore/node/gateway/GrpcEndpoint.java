@@ -5,6 +5,7 @@ import io.epochstore.http.HttpLimits;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.Authorizer;
 import io.epochstore.node.cache.ActionCache;
+import io.epochstore.node.diagnostics.LoadMeter;
 import io.epochstore.node.grpc.CacheServices;
 import io.epochstore.node.grpc.WriteRegistry;
 import io.epochstore.node.service.BlobService;
@@ -22,19 +23,26 @@ import org.jspecify.annotations.Nullable;
 final class GrpcEndpoint {
     private final @Nullable Authorizer authorizer;
     private final RequestCounters counters;
+    private final LoadMeter load;
     private final WriteRegistry writes = new WriteRegistry();
     private final List<GrpcServer> servers = new ArrayList<>();
 
-    GrpcEndpoint(@Nullable Authorizer authorizer, RequestCounters counters) {
+    GrpcEndpoint(@Nullable Authorizer authorizer, RequestCounters counters, LoadMeter load) {
         this.authorizer = authorizer;
         this.counters = counters;
+        this.load = load;
     }
 
     /** Called before the port is open. */
     void addLoop(NettyEventLoop loop, BlobService service, ActionCache actionCache) {
         servers.add(new GrpcServer(
                 new GrpcServer.Config(
-                        loop, service.getBudget(), authorizer, HttpLimits.DEFAULTS.timeout(), counters::recordGrpcCall),
+                        loop,
+                        service.getBudget(),
+                        authorizer,
+                        HttpLimits.DEFAULTS.timeout(),
+                        counters::recordGrpcCall,
+                        load::recordTraffic),
                 () -> CacheServices.createRoutes(loop, service, actionCache, writes)));
     }
 

@@ -27,6 +27,7 @@ final class RequestCounters {
     RequestCounters() {
         // Prometheus computes no rate from the first sample of a series, so those that alerts use start at 0.
         KNOWN_METHODS.forEach(method -> getTotals(method, HttpResponseStatus.SERVICE_UNAVAILABLE.code()));
+        grpcCallCountsByKey.put(new GrpcKey("Read", "UNAVAILABLE"), new LongAdder());
     }
 
     void recordResponse(HttpMethod method, int statusCode, long elapsedNanos) {

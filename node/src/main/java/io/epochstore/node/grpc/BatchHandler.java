@@ -8,6 +8,7 @@ import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.grpc.CallMeter;
 import io.epochstore.grpc.GrpcCall;
 import io.epochstore.grpc.GrpcLimits;
 import io.epochstore.node.service.BlobService;
@@ -74,7 +75,8 @@ record BatchHandler(BlobService service) {
                 () -> BatchRun.runOperations(
                         call,
                         items,
-                        this::updateBlob,
+                        (BatchUpdateBlobsRequest.Request item, Consumer<BatchUpdateBlobsResponse.Response> callback) ->
+                                updateBlob(item, call.getMeter(), callback),
                         responses -> call.sendResponse(BatchUpdateBlobsResponse.newBuilder()
                                 .addAllResponses(responses)
                                 .build())));
@@ -88,14 +90,17 @@ record BatchHandler(BlobService service) {
                 () -> BatchRun.runOperations(
                         call,
                         items,
-                        this::readBlob,
+                        (SizedDigest item, Consumer<BatchReadBlobsResponse.Response> callback) ->
+                                readBlob(item, call.getMeter(), callback),
                         responses -> call.sendResponse(BatchReadBlobsResponse.newBuilder()
                                 .addAllResponses(responses)
                                 .build())));
     }
 
     private void updateBlob(
-            BatchUpdateBlobsRequest.Request item, Consumer<BatchUpdateBlobsResponse.Response> callback) {
+            BatchUpdateBlobsRequest.Request item,
+            CallMeter meter,
+            Consumer<BatchUpdateBlobsResponse.Response> callback) {
         Consumer<Status> statusCallback = status -> callback.accept(BatchUpdateBlobsResponse.Response.newBuilder()
                 .setDigest(item.getDigest())
                 .setStatus(ApiStatuses.encodeStatus(status))
@@ -108,6 +113,8 @@ record BatchHandler(BlobService service) {
         }
         BlobId blob = parseItem(item.getDigest(), statusCallback);
         if (blob != null) {
+            meter.recordRequest(blob.digest());
+            meter.recordContent(blob.digest(), item.getData().size());
             service.writeBlob(
                     blob.createUploadRequest(),
                     new Payload(item.getData().toByteArray()),
@@ -115,15 +122,17 @@ record BatchHandler(BlobService service) {
         }
     }
 
-    private void readBlob(SizedDigest item, Consumer<BatchReadBlobsResponse.Response> callback) {
+    private void readBlob(SizedDigest item, CallMeter meter, Consumer<BatchReadBlobsResponse.Response> callback) {
         var response = BatchReadBlobsResponse.Response.newBuilder().setDigest(item);
         Consumer<Status> statusCallback = status -> callback.accept(
                 response.setStatus(ApiStatuses.encodeStatus(status)).build());
         BlobId blob = parseItem(item, statusCallback);
         if (blob != null) {
+            meter.recordRequest(blob.digest());
             blob.readContent(service, result -> {
                 Status status = ApiStatuses.convertReadResult(blob, result);
                 if (status.isOk() && result instanceof GetResult.Found found) {
+                    meter.recordContent(blob.digest(), found.content().length);
                     response.setData(UnsafeByteOperations.unsafeWrap(found.content()));
                 }
                 statusCallback.accept(status);

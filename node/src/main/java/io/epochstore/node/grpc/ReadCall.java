@@ -35,6 +35,7 @@ final class ReadCall implements Download.Listener {
         ResourceName name = ResourceName.parseReadName(request.getResourceName());
         ByteRange range = parseRange(request, name);
         var read = new ReadCall(name, call);
+        call.getMeter().recordRequest(name.blob().digest());
         if (name.blob().isEmptyBlob()) {
             name.blob().readContent(service, read::handleResult);
             return;
@@ -74,6 +75,7 @@ final class ReadCall implements Download.Listener {
                 : ByteString.copyFrom(Arrays.stream(content.toByteBuffers())
                         .map(UnsafeByteOperations::unsafeWrap)
                         .toList());
+        call.getMeter().recordContent(name.blob().digest(), data.size());
         call.sendMessage(ReadResponse.newBuilder().setData(data).build());
     }
 

@@ -74,7 +74,9 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
             name = ResourceName.parseWriteName(nameText);
             messageOffset = Math.max(0, message.getWriteOffset());
             contentOffset = messageOffset;
+            call.getMeter().recordRequest(name.blob().digest());
         }
+        call.getMeter().recordContent(name.blob().digest(), message.getData().size());
         checkSequence(message);
         messageOffset += message.getData().size();
         isFinished = message.getFinishWrite();

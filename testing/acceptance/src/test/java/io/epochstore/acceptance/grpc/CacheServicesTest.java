@@ -13,6 +13,8 @@ import com.google.protobuf.ByteString;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.credentials.CredentialsDirectory;
@@ -64,6 +66,22 @@ class CacheServicesTest {
     @BeforeAll
     static void startCluster() {
         FIXTURE.startCluster(ClusterFixture.createOptions().setTlsEnabled(true));
+    }
+
+    @Test
+    void diagnosticsNameTheClientAndItsHotBlob() {
+        SizedDigest digest = client.saveBlob(CacheClient.createContent(1 << 20));
+
+        Polling.waitUntil("the blob and the client are listed", ClusterFixture.TIMEOUT, () -> {
+            client.readBlob(digest);
+            Diagnostics diagnostics =
+                    FIXTURE.getAdminClient().sendRequest(AdminRoute.DIAGNOSTICS).value();
+            return diagnostics.hotBlobs().stream()
+                            .anyMatch(blob -> blob.digest().toString().equals(digest.getHash()))
+                    && diagnostics.heavyClients().stream()
+                            .anyMatch(entry -> entry.protocol().equals("grpc")
+                                    && entry.name().startsWith("grpc-java"));
+        });
     }
 
     @Test

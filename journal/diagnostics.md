@@ -1,0 +1,66 @@
+# Slow nodes, hot blobs and heavy clients
+
+A host that was paused 80% of the time had health `OK` and a read p99 under 1 ms: a node times a request from when it reads it, so it
+never sees its own pauses. Nothing counted requests by blob or by client. The rejected options below were weighed by reasoning, not built.
+All measurements are from one shared 32-core AMD EPYC machine with a load average near 30.
+
+## Slow nodes
+
+| Evidence | Verdict |
+|---|---|
+| The node times its own timer | Rejected: it misses a slow network, and a fixed timer locks onto a periodic pause. |
+| Clients send their latencies | Rejected: old and HTTP clients would not, and 10,000 unauthenticated observers would decide the health. |
+| The age of a request, which admission already derives from the client's timestamp | Shown as the clients' p99. It is no evidence: it includes the client's own delay, and clients avoid a slow node. |
+| The round trips of gossip's periodic probes | Chosen. They exist already, and each node gets 5 a second from random peers at any cluster size. |
+| The median service time of small requests | Chosen too, since a slow disk delays no probe. |
+
+An observer's delay inflates all of its round trips, so it counts against a node only if most of its probes of the others were prompt,
+and two must agree. Probes count only between a process's start and its last heartbeat, or every crash would also be "slow". The threshold is
+relative to the median node, so a cluster that is slow as a whole, or spans two sites, names nobody.
+
+Six node processes under light HTTP load, one of them stopped and continued with signals for 25 s; one run each, polled 4 times a second:
+
+| Cycle | Paused | First named | Named afterwards | Peers' p75 | Clients' p99 |
+|---|---|---|---|---|---|
+| 100 ms | 80% | 6.8 s | 68 of 68 polls | 45 ms | 86 ms |
+| 1 s | 80% | 7.0 s | 68 of 68 | 611 ms | 819 ms |
+| 5 s | 80% | 9.1 s | 60 of 60 | 2.2 s | 3.9 s |
+| 20 ms | 80% | 7.4 s | 35 of 67 | 10 ms | 20 ms |
+| 100 ms | 50% | 6.2 s | 70 of 70 | 20 ms | 59 ms |
+| 1 s | 30% | 14.0 s | 37 of 41 | 12 ms | 311 ms |
+
+No other node was named, and the check cleared within 5 s. The fourth and sixth rows are at the thresholds of 10 ms and a quarter of the probes. At 240 and
+1,000 nodes the rules have run on modelled reports only (`DiagnosticsReportTest`).
+
+## Load
+
+| Option | Verdict |
+|---|---|
+| Space-Saving or Count-Min on every request | Rejected: a hash and a cache miss for each request, and a lock or one sketch for each thread. |
+| A fixed sampling rate | Rejected: 20 requests from `curl` would be estimated as 0 or 64. |
+| A rate that halves after each 256 samples of a 2 s window | Chosen: exact at low load, and logarithmic in time and memory. |
+| Each node reports its heaviest entries | Rejected: a client that is spread over 1,000 nodes is cut from most reports, and undercounted by an unknown amount. |
+| Each node reports a priority sample, with variances | Chosen: sums are unbiased, and the error decides what is listed. |
+| The member asks all nodes for each admin request | Rejected: 1,000 requests for each poll, and the slow node delays the answer. |
+
+CPU time of `RpcMeter` and `LoadMeter` in a loop on one thread, with distinct blobs and 8,192 clients, including the closing of windows; three runs:
+
+| Requests a second | ns per request | Allocated bytes per request | Share of a core |
+|---|---|---|---|
+| 100 | 415 to 470 | 338 | 0.005% |
+| 700 | 213 to 315 | 132 | 0.02% |
+| 10,000 | 50 to 65 | 22 | 0.06% |
+| 100,000 | 13 to 25 | 3 | 0.25% |
+
+Only a sampled request allocates. An operation costs a busy server about 13 µs, so a comparison of whole servers would not resolve this.
+One HTTP client that counted 4,999, 4,388 and 6,139 reads a second was estimated at 4,966, 4,474 and 5,849, with a stated error of 1.7%; its
+window and the ledger's differed by up to 2 s.
+
+A full report has 6.9 KB up to 64 nodes, 1.9 KB at 240 and 1.0 KB at 1,000, so a member receives under 0.5 MB/s. Reports are separate from
+heartbeats, which keeps them out of failure detection. At 1,000 nodes, a snapshot takes the member's loop under 1 ms, and the evaluation takes another
+thread 45 to 120 ms, of which the health check is under half. Each request first paid that; now all requests of a second share it.
+
+## Growth
+
+The slope of the free space is wrong during any move, since copies are added long before the old ones are reclaimed. Each node therefore
+counts its new copies and subtracts what it fetched for backfill and repair. The window is on the nodes, so it survives a member's restart.
