@@ -289,7 +289,13 @@ public final class LocalCluster implements AutoCloseable {
      */
     public NetworkPartition partitionNetwork(
             Collection<String> names, Collection<InetAddress> clientAddresses, NetworkPartition.Direction direction) {
-        return new NetworkPartition(getManifest(), names, clientAddresses, direction);
+        return NetworkPartition.separateGroup(getManifest(), names, clientAddresses, direction);
+    }
+
+    /** Cuts only the links of {@code names} to {@code otherNames} and to the native clients at {@code clientAddresses}. */
+    public NetworkPartition cutLinks(
+            Collection<String> names, Collection<String> otherNames, Collection<InetAddress> clientAddresses) {
+        return NetworkPartition.cutLinks(getManifest(), names, otherNames, clientAddresses);
     }
 
     /** Kills all processes, deletes the cluster's directory and closes this object. */

@@ -56,26 +56,44 @@ public final class NetworkPartition implements AutoCloseable {
         }
     }
 
-    NetworkPartition(
+    static NetworkPartition separateGroup(
             ClusterManifest manifest, Collection<String> names, Collection<InetAddress> clients, Direction direction) {
         List<ProcessEntry> group = names.stream().map(manifest::getProcess).toList();
         List<ProcessEntry> rest = manifest.listProcesses().stream()
                 .filter(entry -> !group.contains(entry))
                 .toList();
-        if (manifest.processOptions().firstGroupId() == null) {
-            throw new ToolException("the cluster was not created as partitionable");
-        }
         if (group.isEmpty() || rest.isEmpty()) {
             throw new ToolException("a partition needs a process on each side, but the group is " + names);
         }
-        Set<String> groupClients =
-                clients.stream().map(InetAddress::getHostAddress).collect(Collectors.toSet());
+        Set<String> groupClients = formatAddresses(clients);
         List<Cut> cuts = new ArrayList<>();
         if (direction != Direction.TO_GROUP) {
             cuts.add(new Cut(group, rest, groupClients, true));
         }
         if (direction != Direction.FROM_GROUP) {
             cuts.add(new Cut(rest, group, groupClients, false));
+        }
+        return new NetworkPartition(manifest, cuts);
+    }
+
+    static NetworkPartition cutLinks(
+            ClusterManifest manifest,
+            Collection<String> names,
+            Collection<String> otherNames,
+            Collection<InetAddress> otherClients) {
+        List<ProcessEntry> group = names.stream().map(manifest::getProcess).toList();
+        List<ProcessEntry> others =
+                otherNames.stream().map(manifest::getProcess).toList();
+        return new NetworkPartition(
+                manifest,
+                List.of(
+                        new Cut(group, others, Set.of(), true),
+                        new Cut(others, group, formatAddresses(otherClients), true)));
+    }
+
+    private NetworkPartition(ClusterManifest manifest, List<Cut> cuts) {
+        if (manifest.processOptions().firstGroupId() == null) {
+            throw new ToolException("the cluster was not created as partitionable");
         }
         try {
             nft = new ProcessBuilder("nft", "--interactive")
@@ -122,8 +140,10 @@ public final class NetworkPartition implements AutoCloseable {
     }
 
     private static Stream<String> listRequestRules(ClusterManifest manifest, Cut cut) {
-        Stream<String> serverRule = Stream.of("meta skgid %s meta l4proto { tcp, udp } th dport %s"
-                .formatted(formatGroupIds(manifest, cut.senders), formatSet(cut.listReceiverPorts())));
+        Stream<String> serverRule = cut.senders.isEmpty() || cut.receivers.isEmpty()
+                ? Stream.empty()
+                : Stream.of("meta skgid %s meta l4proto { tcp, udp } th dport %s"
+                        .formatted(formatGroupIds(manifest, cut.senders), formatSet(cut.listReceiverPorts())));
         if (cut.isFromGroup && cut.groupClients.isEmpty()) {
             return serverRule;
         }
@@ -187,6 +207,10 @@ public final class NetworkPartition implements AutoCloseable {
         return formatSet(entries.stream()
                 .map(entry -> ProcessControl.getGroupId(entry, manifest.processOptions()))
                 .toList());
+    }
+
+    private static Set<String> formatAddresses(Collection<InetAddress> addresses) {
+        return addresses.stream().map(InetAddress::getHostAddress).collect(Collectors.toSet());
     }
 
     private static String formatSet(Collection<?> elements) {

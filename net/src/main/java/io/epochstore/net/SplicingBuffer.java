@@ -35,6 +35,7 @@ final class SplicingBuffer extends UnpooledHeapByteBuf implements FileRange.Sink
             case Response.Content content -> content.payload().getLength() > Limits.MAX_INLINE_BYTES;
             case BlobRequest.Write write -> write.getLane() != Lane.INTERACTIVE;
             case BlobRequest.Forward forward -> hasBulkContent(forward.write());
+            case BlobRequest.Relay relay -> hasBulkContent(relay.getRequest());
             case Response.Blobs _ -> true;
             default -> false;
         };

@@ -39,6 +39,7 @@ import io.epochstore.node.membership.ViewPersister;
 import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.node.replica.ExistenceHandler;
 import io.epochstore.node.replica.ReadHandler;
+import io.epochstore.node.replica.RequestRelay;
 import io.epochstore.node.replica.RetryMeter;
 import io.epochstore.node.replica.TrafficMeter;
 import io.epochstore.node.replica.UploadPacer;
@@ -85,6 +86,7 @@ public final class StorageNode implements RequestHandler {
     private final ExistenceHandler existenceHandler;
     private final WriteHandler writeHandler;
     private final WriteForwarder forwarder;
+    private final RequestRelay requestRelay;
     private final SyncService sync;
 
     private Consumer<StopCause> fatalErrorHandler = cause -> {
@@ -133,12 +135,13 @@ public final class StorageNode implements RequestHandler {
                 });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);
+        requestRelay = new RequestRelay(context);
     }
 
     /** Registers with the ledger and starts the background work. The store has been recovered. */
     public void start() {
         persister.start();
-        mapWatcher.start(majorityCheck::isMajorityUnreachable);
+        mapWatcher.start(majorityCheck::testLedgerSilence);
         registrar.start();
         majorityCheck.refresh();
         lease.start();
@@ -182,6 +185,7 @@ public final class StorageNode implements RequestHandler {
             }
             case BlobRequest.Forward forward ->
                 forwarder.forwardWrite(forward.write(), forward.timeoutMillis(), responder);
+            case BlobRequest.Relay relay -> requestRelay.relayRequest(relay, responder);
             case BlobRequest.GetFreshEpoch _ ->
                 majorityCheck.readFreshEpoch(epoch ->
                         responder.accept(epoch == 0 ? majorityCheck.createFailure() : new Response.FreshEpoch(epoch)));

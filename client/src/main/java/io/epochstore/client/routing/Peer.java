@@ -46,7 +46,7 @@ public final class Peer {
 
     private final Router router;
     private final EventLoop loop;
-    private final Transport transport;
+    private final PeerPath path;
     private final int nodeId;
     private final Endpoint endpoint;
     private final ReadDelayDetector readDelay = new ReadDelayDetector();
@@ -69,7 +69,7 @@ public final class Peer {
     Peer(Router router, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
         this.router = router;
         this.loop = loop;
-        this.transport = transport;
+        path = new PeerPath(router.getPathMonitor(), loop, transport, nodeId, endpoint);
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         slowUploadsEndNanos = loop.readNanos();
@@ -111,7 +111,7 @@ public final class Peer {
 
     /** Sends a request that no window counts, and whose latency says nothing about the node. */
     public void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
-        transport.sendRequest(endpoint, lane, request, timeoutNanos, response -> {
+        path.sendRequest(lane, request, timeoutNanos, response -> {
             observeResponse(response, loop.readNanos());
             handler.accept(response);
         });
@@ -126,7 +126,7 @@ public final class Peer {
         }
         RequestWindow window = getWindow(trafficClass);
         window.acquireSlots(byteCount);
-        transport.sendRequest(endpoint, trafficClass.getLane(), request, timeoutNanos, response -> {
+        path.sendRequest(trafficClass.getLane(), request, timeoutNanos, response -> {
             long nowNanos = loop.readNanos();
             if (trafficClass == TrafficClass.SMALL_READ) {
                 observeSmallRead(response, nowNanos - startNanos);
@@ -156,6 +156,9 @@ public final class Peer {
 
     /** Whether reads should prefer other nodes. Probes an impaired node if that is due. */
     public boolean isAvoided() {
+        if (path.checkRelayed()) {
+            return true;
+        }
         if (isImpaired) {
             probeIfDue();
             return true;

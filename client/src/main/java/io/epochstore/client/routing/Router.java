@@ -28,6 +28,7 @@ public final class Router {
     private final HedgePolicy hedgePolicy;
     private final MapHistory history = new MapHistory();
     private final MapFetcher fetcher;
+    private final PathMonitor pathMonitor;
     private final Map<Integer, Peer> peersById = new HashMap<>();
     private final Runnable mapListener;
 
@@ -51,6 +52,7 @@ public final class Router {
         this.mapListener = mapListener;
         fullUntilNanos = loop.readNanos();
         hedgePolicy = new HedgePolicy(loop);
+        pathMonitor = new PathMonitor(loop, history);
         this.seeds = seeds.stream()
                 .map(seed -> new Peer(this, loop, transport, Peer.SEED_ID, seed))
                 .toList();
@@ -118,6 +120,10 @@ public final class Router {
     /** Records that the client has refused an operation because it has too many. May be called from any thread. */
     public void recordRefusal() {
         fullUntilNanos = loop.readNanos() + REFUSAL_EXPIRY_NANOS;
+    }
+
+    PathMonitor getPathMonitor() {
+        return pathMonitor;
     }
 
     boolean isClientFull() {

@@ -37,6 +37,7 @@ public enum RequestClass {
                 BlobRequest.Put.class,
                 BlobRequest.Commit.class,
                 BlobRequest.Forward.class,
+                BlobRequest.Relay.class,
                 EntryRequest.WriteEntryChunk.class);
         TRANSFER.assignTypes(
                 BlobRequest.Read.class,

@@ -3,7 +3,9 @@ package io.epochstore.core.message;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +24,7 @@ public sealed interface BlobRequest extends Request {
      */
     @Tag(10)
     record Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader, long cachedBlobSize)
-            implements BlobRequest {
+            implements BlobRequest, Relayable {
         public Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader) {
             this(epoch, digest, offset, maxLength, isVerifiedByReader, 0);
         }
@@ -37,10 +39,10 @@ public sealed interface BlobRequest extends Request {
      * its size and no bytes.
      */
     @Tag(11)
-    record ReadInline(long epoch, Digest digest) implements BlobRequest {}
+    record ReadInline(long epoch, Digest digest) implements BlobRequest, Relayable {}
 
     /** A step of a write to one replica. */
-    sealed interface Write extends BlobRequest {
+    sealed interface Write extends BlobRequest, Relayable {
         Digest digest();
 
         default Lane getLane() {
@@ -110,14 +112,14 @@ public sealed interface BlobRequest extends Request {
      *     is {@link Holding#HELD}, and the client verifies it with a {@link Commit}
      */
     @Tag(15)
-    record CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) implements BlobRequest {}
+    record CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) implements BlobRequest, Relayable {}
 
     /**
      * Asks for a linearizable read of the ledger's epoch that begins after this request arrives (P6). Answered by {@link
      * Response.FreshEpoch}, or fails with {@code NO_QUORUM}.
      */
     @Tag(16)
-    record GetFreshEpoch() implements BlobRequest {}
+    record GetFreshEpoch() implements BlobRequest, Relayable {}
 
     /**
      * Asks the node to send {@code write} to every live member of the current set. Answered by {@link Response.Saved} once
@@ -128,6 +130,24 @@ public sealed interface BlobRequest extends Request {
         @Override
         public void forEachPayload(Consumer<Payload> action) {
             PayloadCarrier.visitPayloads(write, action);
+        }
+    }
+
+    /**
+     * Asks the node to send {@code request} to a peer that the client cannot reach. Answered by the peer's response, or fails with
+     * {@code UNREACHABLE}, also if the node's map does not have {@code nodeId} at {@code endpoint}.
+     */
+    @Tag(41)
+    @Since(2)
+    record Relay(int nodeId, Endpoint endpoint, int timeoutMillis, Relayable request)
+            implements BlobRequest, PayloadCarrier {
+        public Request getRequest() {
+            return (Request) request;
+        }
+
+        @Override
+        public void forEachPayload(Consumer<Payload> action) {
+            PayloadCarrier.visitPayloads(request, action);
         }
     }
 

@@ -27,11 +27,11 @@ public sealed interface Request
      * request for up to {@code waitMillis} until it has a newer map; a storage node answers at once.
      */
     @Tag(1)
-    record GetMap(long afterEpoch, int waitMillis) implements Request {}
+    record GetMap(long afterEpoch, int waitMillis) implements Request, Relayable {}
 
     /** Answered by {@link Response.Pong} if the storage node is registered and its disk works. */
     @Tag(2)
-    record Ping() implements Request {}
+    record Ping() implements Request, Relayable {}
 
     /**
      * A call of one ledger member to another, in the ledger's own encoding. Served only on the Raft port, and answered

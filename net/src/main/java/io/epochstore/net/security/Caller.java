@@ -143,6 +143,7 @@ public final class Caller {
                     Request.GetMap _,
                     Request.Ping _ -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
+            case BlobRequest.Relay relay -> getRequiredRole(relay.getRequest());
             case SyncRequest _, LedgerRequest _, EntryRequest _, Request.AnnounceMap _ -> Role.PEER;
             case Request.MemberCall _, Request.GetInventory _, Request.RaiseMark _, Request.PingPeer _ -> Role.MEMBER;
         };

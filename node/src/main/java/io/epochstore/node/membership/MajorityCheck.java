@@ -66,6 +66,12 @@ public final class MajorityCheck {
         return isMajorityUnreachable;
     }
 
+    /** Returns whether the node's own connections reach no majority, and probes so that the next call can tell. */
+    public boolean testLedgerSilence() {
+        requestRpcProbe();
+        return isMajorityUnreachable || rpcProber.isMajoritySilent();
+    }
+
     public Response.Failure createFailure() {
         return context.view()
                 .createFailure(ErrorCode.NO_QUORUM, "the node cannot reach a majority of the ledger's members");

@@ -1,11 +1,15 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the node's map current.  A long poll on a random ledger member delivers each epoch, so the members share the
  * cost of sending it. If the node hears of an epoch that the poll has not delivered, it also asks other members.
  *
- * <p>It asks peers only while the ledger's majority is unreachable. A map is not signed, so a stolen node could otherwise
+ * <p>It asks peers only while its own connections reach no majority of the ledger. A map is not signed, so a stolen node could otherwise
  * give it any map.
  */
 public final class MapWatcher {
@@ -29,10 +33,13 @@ public final class MapWatcher {
     private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MAX_FETCH_ATTEMPTS = 8;
 
+    /** One peer may be cut off from the ledger too. */
+    private static final int PEERS_PER_ATTEMPT = 2;
+
     private final NodeContext context;
     private final LedgerDirectory directory;
 
-    private BooleanSupplier isMajorityUnreachable = () -> false;
+    private BooleanSupplier ledgerSilenceTest = () -> false;
     private @Nullable Endpoint pollTarget;
 
     /** Only the newest poll starts another one. */
@@ -47,8 +54,8 @@ public final class MapWatcher {
         this.directory = directory;
     }
 
-    public void start(BooleanSupplier newIsMajorityUnreachable) {
-        isMajorityUnreachable = newIsMajorityUnreachable;
+    public void start(BooleanSupplier newLedgerSilenceTest) {
+        ledgerSilenceTest = newLedgerSilenceTest;
         context.view().setLagHandler(epoch -> observeEpoch(epoch, null));
         sendPoll(pickRandom(directory.listMembersAndSeeds()));
     }
@@ -122,29 +129,39 @@ public final class MapWatcher {
             expectedEpoch = 0;
             return;
         }
-        var request = new GetMap(context.view().getMapEpoch(), 0);
         context.loop()
                 .schedule(
                         context.view().findMap() == null ? FETCH_TIMEOUT_NANOS : FETCH_INTERVAL_NANOS,
                         () -> fetchMap(attempt + 1));
-        context.transport().sendRequest(pickSource(attempt), Lane.CONTROL, request, FETCH_TIMEOUT_NANOS, response -> {
-            if (response instanceof MapUpdate update) {
-                context.view().adoptUpdate(update);
-            }
-        });
+        var request = new GetMap(context.view().getMapEpoch(), 0);
+        for (Endpoint source : selectSources()) {
+            context.transport().sendRequest(source, Lane.CONTROL, request, FETCH_TIMEOUT_NANOS, response -> {
+                if (response instanceof MapUpdate update) {
+                    context.view().adoptUpdate(update);
+                }
+            });
+        }
     }
 
-    private Endpoint pickSource(int attempt) {
+    private List<Endpoint> selectSources() {
         Endpoint source = expectedEpochSource;
         expectedEpochSource = null;
-        boolean mayAskPeers = isMajorityUnreachable.getAsBoolean();
-        if (source != null && (mayAskPeers || directory.listMembersAndSeeds().contains(source))) {
-            return source;
-        }
+        boolean mayAskPeers = ledgerSilenceTest.getAsBoolean();
+        List<Endpoint> sources = new ArrayList<>();
+        sources.add(
+                source != null
+                                && (mayAskPeers
+                                        || directory.listMembersAndSeeds().contains(source))
+                        ? source
+                        : pickRandom(directory.listMembers()));
         ClusterMap map = context.view().findMap();
-        return !mayAskPeers || attempt % 2 == 0 || map == null || map.nodes().isEmpty()
-                ? pickRandom(directory.listMembers())
-                : pickRandom(map.nodes()).endpoint();
+        if (mayAskPeers && map != null) {
+            List<NodeInfo> peers = new ArrayList<>(map.nodes());
+            peers.removeIf(node -> node.id() == context.view().getNodeId() || node.state() == NodeState.RETIRED);
+            Collections.shuffle(peers, context.loop().getRandom());
+            peers.stream().limit(PEERS_PER_ATTEMPT).forEach(peer -> sources.add(peer.endpoint()));
+        }
+        return sources;
     }
 
     private <T> T pickRandom(List<T> candidates) {

@@ -24,6 +24,11 @@ final class ProbedMembers {
         long rpcSentSequence;
         long rpcAckedSequence;
         boolean isBusy;
+
+        /** Whether an RPC probe has been unanswered since {@link #firstUnansweredNanos}. */
+        boolean isUnanswered;
+
+        long firstUnansweredNanos;
         LedgerMembership membership = LedgerDirectory.UNKNOWN_MEMBERSHIP;
 
         /** Has the key that came with {@link #membership}. */

@@ -20,6 +20,8 @@ final class RpcProber {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final NodeContext context;
     private final LedgerDirectory directory;
     private final ProbedMembers members;
@@ -48,6 +50,16 @@ final class RpcProber {
     void requestProbe(long sequence) {
         requiredSequence = Math.max(requiredSequence, sequence);
         sendTask.requestRun();
+    }
+
+    /** Whether so many members have left a probe unanswered for a while that the others are no majority. */
+    boolean isMajoritySilent() {
+        long nowNanos = context.loop().readNanos();
+        return !directory.getMembership().voters().isEmpty()
+                && !directory.getMembership().isMajority(endpoint -> {
+                    Member member = members.getMember(endpoint);
+                    return !member.isUnanswered || nowNanos - member.firstUnansweredNanos < SILENCE_NANOS;
+                });
     }
 
     private void sendProbes() {
@@ -83,6 +95,10 @@ final class RpcProber {
     private void sendProbe(Endpoint endpoint, Member member, long sequence) {
         member.isBusy = true;
         member.rpcSentSequence = sequence;
+        if (!member.isUnanswered) {
+            member.isUnanswered = true;
+            member.firstUnansweredNanos = context.loop().readNanos();
+        }
         context.transport()
                 .sendRequest(
                         endpoint,
@@ -102,6 +118,7 @@ final class RpcProber {
             return;
         }
         member.isBusy = false;
+        member.isUnanswered = false;
         member.membership = ack.membership();
         // Until it has caught up, a process may have an empty or old disk, and so may not be a voter at all.
         boolean isVoter = ack.epoch() > 0 && ack.memberName().equals(endpoint.name());

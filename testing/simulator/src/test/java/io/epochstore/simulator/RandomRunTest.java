@@ -34,6 +34,7 @@ class RandomRunTest {
                         "node.release",
                         "node.fresh_epoch_read",
                         "node.relayed_probe",
+                        "node.relayed_request",
                         "node.refusal.STALE_EPOCH",
                         "node.refusal.NO_QUORUM",
                         "node.refusal.NO_SPACE",

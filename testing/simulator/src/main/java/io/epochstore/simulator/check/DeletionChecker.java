@@ -8,6 +8,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
@@ -65,7 +66,7 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     @Override
     public void observeResponse(
             Endpoint client, Endpoint server, Request request, long receiveNanos, Response response) {
-        if (response instanceof Response.Stored stored) {
+        if (response instanceof Response.Stored stored && !(request instanceof BlobRequest.Relay)) {
             writeEpochs.put(
                     new Copy(Objects.requireNonNull(cluster.findMachine(server)), MessageChecker.getDigest(request)),
                     stored.epoch());

@@ -89,6 +89,11 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
             }
             return;
         }
+        if (request instanceof BlobRequest.Relay) {
+            // The response is that of the target, where it has been checked.
+            cluster.environment.countPath("node.relayed_request");
+            return;
+        }
         switch (response) {
             case Response.Stored stored -> checkWrite(machine, request, stored.epoch(), receiveNanos);
             case Response.Holdings holdings ->

@@ -98,6 +98,7 @@ public final class FaultInjector {
             case ONE_WAY_PARTITION -> network.partitionRandomly(true);
             case BLOCK_RPC_PORT -> network.blockRpcPort(victim);
             case CUT_LEDGER_LINKS -> network.cutLedgerLinks(target.listCurrentMembers());
+            case CUT_CLIENT_LINKS -> network.cutClientLinks(target.listCurrentMembers());
             case DROP_PROBE_DATAGRAMS -> network.dropProbeDatagrams();
             case REPLAY_PROBE_DATAGRAMS -> network.replayProbeDatagrams();
             case UNRELIABLE_NETWORK -> network.degradeNetwork();

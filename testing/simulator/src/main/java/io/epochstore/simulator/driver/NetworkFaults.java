@@ -63,17 +63,24 @@ final class NetworkFaults {
         return separateSide(environment.pickElements(all, environment.random.nextInt(1, all.size())), isOneWay);
     }
 
-    /** Some of {@code machines} lose their links to the ledger, in one or both directions, and still reach their peers. */
     Runnable cutLedgerLinks(List<StorageMachine> machines) {
+        return cutLinks(machines, cluster.log.listEndpoints());
+    }
+
+    Runnable cutClientLinks(List<StorageMachine> machines) {
+        return cutLinks(machines, clients);
+    }
+
+    /** Some of {@code machines} lose their links to {@code others}, in one or both directions, and still reach their peers. */
+    private Runnable cutLinks(List<StorageMachine> machines, List<Endpoint> others) {
         List<Endpoint> nodes = environment.pickElements(machines, environment.random.nextInt(1, 4)).stream()
                 .map(StorageMachine::getEndpoint)
                 .toList();
-        List<Endpoint> members = cluster.log.listEndpoints();
         boolean isOutboundCut = environment.drawChance(0.7);
         boolean isInboundCut = !isOutboundCut || environment.drawChance(0.6);
         return network.blockLinks(
-                (source, target) -> (isOutboundCut && nodes.contains(source) && members.contains(target))
-                        || (isInboundCut && members.contains(source) && nodes.contains(target)));
+                (source, target) -> (isOutboundCut && nodes.contains(source) && others.contains(target))
+                        || (isInboundCut && others.contains(source) && nodes.contains(target)));
     }
 
     Runnable dropProbeDatagrams() {

@@ -1,0 +1,65 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.MapHistory;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link PeerPath}s of one client share: one timer for their silence checks, and the choice of relays. */
+final class PathMonitor {
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
+    private final MapHistory history;
+    private List<PeerPath> watchedPaths = new ArrayList<>();
+    private @Nullable Endpoint lastResponder;
+    private boolean isCheckScheduled;
+
+    PathMonitor(EventLoop loop, MapHistory history) {
+        this.loop = loop;
+        this.history = history;
+    }
+
+    /** Calls {@link PeerPath#checkSilence} once, after up to the interval. */
+    void watchPath(PeerPath path) {
+        watchedPaths.add(path);
+        if (!isCheckScheduled) {
+            isCheckScheduled = true;
+            loop.schedule(CHECK_INTERVAL_NANOS, this::checkPaths);
+        }
+    }
+
+    void recordDirectAnswer(Endpoint responder) {
+        lastResponder = responder;
+    }
+
+    /** Returns the node that has answered last, which the client reaches, and a random one, in case that cannot relay. */
+    List<Endpoint> selectRelays(Endpoint target) {
+        ClusterMap map = history.findMap();
+        List<Endpoint> candidates = map == null
+                ? List.of()
+                : map.nodes().stream()
+                        .filter(node -> node.isLive() && !node.endpoint().equals(target))
+                        .map(NodeInfo::endpoint)
+                        .toList();
+        if (candidates.isEmpty()) {
+            return List.of();
+        }
+        Endpoint randomRelay = candidates.get(loop.getRandom().nextInt(candidates.size()));
+        return lastResponder == null || lastResponder.equals(target) || lastResponder.equals(randomRelay)
+                ? List.of(randomRelay)
+                : List.of(lastResponder, randomRelay);
+    }
+
+    private void checkPaths() {
+        isCheckScheduled = false;
+        List<PeerPath> paths = watchedPaths;
+        watchedPaths = new ArrayList<>();
+        paths.forEach(PeerPath::checkSilence);
+    }
+}

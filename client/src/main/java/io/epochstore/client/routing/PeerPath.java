@@ -1,0 +1,228 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Relayable;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Request.Ping;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way of a client's requests to one node: direct, or through another node if only that reaches it.
+ *
+ * <p>A node that is silent gets a ping, and if that stays unanswered too, pings through other nodes. The first of those that is
+ * answered promptly selects its relay. A stopped or overloaded node answers none, and so gets no more load than the pings. See
+ * {@code journal/partial-partitions.md}.
+ */
+final class PeerPath {
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PROMPT_PONG_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** Long, since a timeout makes the transport replace the connection. */
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long DIRECT_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final PathMonitor monitor;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final int nodeId;
+    private final Endpoint endpoint;
+
+    /** The head of a circular list of the pending calls, which saves a hash table operation for each. */
+    private final Call pendingCalls = new Call(null, _ -> {});
+
+    private @Nullable Endpoint relay;
+    private boolean isWatched;
+
+    /** The time of the last answer on the present path, or of the first request after an idle time. */
+    private long progressNanos;
+
+    private long answerCount;
+    private boolean hasPinged;
+    private long pingNanos;
+    private long searchIntervalNanos = PROMPT_PONG_NANOS;
+    private long nextSearchNanos;
+    private long nextDirectPingNanos;
+
+    PeerPath(PathMonitor monitor, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
+        this.monitor = monitor;
+        this.loop = loop;
+        this.transport = transport;
+        this.nodeId = nodeId;
+        this.endpoint = endpoint;
+        nextSearchNanos = loop.readNanos();
+        nextDirectPingNanos = nextSearchNanos;
+    }
+
+    /** Returns whether requests go through a relay, and then tests the direct path if that is due. */
+    boolean checkRelayed() {
+        if (relay != null && loop.readNanos() - nextDirectPingNanos >= 0) {
+            nextDirectPingNanos = loop.readNanos() + DIRECT_PING_INTERVAL_NANOS;
+            sendPing(null, response -> observeResponse(null, response));
+        }
+        return relay != null;
+    }
+
+    /** As {@link Transport#sendRequest}. The request fails with {@code UNREACHABLE} if a relay is selected meanwhile. */
+    void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+        if (nodeId == Peer.SEED_ID || !(request instanceof Relayable)) {
+            transport.sendRequest(endpoint, lane, request, timeoutNanos, handler);
+            return;
+        }
+        if (!pendingCalls.isLinked()) {
+            recordProgress();
+        }
+        var call = new Call(checkRelayed() ? relay : null, handler);
+        call.insertBefore(pendingCalls);
+        watchSilence();
+        transmitRequest(call.callRelay, lane, request, timeoutNanos, call);
+    }
+
+    void checkSilence() {
+        isWatched = false;
+        if (!pendingCalls.isLinked()) {
+            return;
+        }
+        watchSilence();
+        long nowNanos = loop.readNanos();
+        if (hasPinged) {
+            if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
+                searchRelay();
+            }
+        } else if (nowNanos - progressNanos >= SILENCE_NANOS) {
+            hasPinged = true;
+            pingNanos = nowNanos;
+            Endpoint pingRelay = relay;
+            sendPing(pingRelay, response -> observeResponse(pingRelay, response));
+        }
+    }
+
+    private void watchSilence() {
+        if (!isWatched) {
+            isWatched = true;
+            monitor.watchPath(this);
+        }
+    }
+
+    private void recordProgress() {
+        progressNanos = loop.readNanos();
+        hasPinged = false;
+    }
+
+    private void sendPing(@Nullable Endpoint pingRelay, Consumer<Response> handler) {
+        transmitRequest(pingRelay, Lane.INTERACTIVE, new Ping(), PING_TIMEOUT_NANOS, handler);
+    }
+
+    private void transmitRequest(
+            @Nullable Endpoint callRelay, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+        if (callRelay == null) {
+            transport.sendRequest(endpoint, lane, request, timeoutNanos, handler);
+        } else {
+            int timeoutMillis = (int) Math.min(TimeUnit.NANOSECONDS.toMillis(timeoutNanos), Integer.MAX_VALUE);
+            var relayed = new BlobRequest.Relay(nodeId, endpoint, timeoutMillis, (Relayable) request);
+            transport.sendRequest(callRelay, lane, relayed, timeoutNanos, handler);
+        }
+    }
+
+    private void observeResponse(@Nullable Endpoint callRelay, Response response) {
+        boolean isPresentPath = Objects.equals(callRelay, relay);
+        ErrorCode code = response instanceof Failure failure ? failure.code() : null;
+        if (code == ErrorCode.UNREACHABLE) {
+            if (isPresentPath) {
+                relay = null;
+                searchRelay();
+            }
+        } else if (code != ErrorCode.TIMEOUT && code != ErrorCode.OVERLOADED && (isPresentPath || callRelay == null)) {
+            relay = callRelay;
+            answerCount++;
+            searchIntervalNanos = PROMPT_PONG_NANOS;
+            recordProgress();
+            if (callRelay == null) {
+                monitor.recordDirectAnswer(endpoint);
+            }
+        }
+    }
+
+    private void searchRelay() {
+        long startNanos = loop.readNanos();
+        if (startNanos - nextSearchNanos < 0) {
+            return;
+        }
+        nextSearchNanos = startNanos + searchIntervalNanos;
+        searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL_NANOS);
+        long startAnswerCount = answerCount;
+        for (Endpoint candidate : monitor.selectRelays(endpoint)) {
+            sendPing(candidate, response -> {
+                // The relay may first have to open its connection, and the client its own.
+                boolean isPrompt = loop.readNanos() - startNanos < 2 * PROMPT_PONG_NANOS;
+                if (response instanceof Response.Pong && isPrompt && answerCount == startAnswerCount) {
+                    selectRelay(candidate);
+                }
+            });
+        }
+    }
+
+    /** Fails the pending calls, so that their operations repeat them on the new path without waiting for a timeout. */
+    private void selectRelay(Endpoint newRelay) {
+        relay = newRelay;
+        observeResponse(newRelay, Response.DONE);
+        List<Call> calls = new ArrayList<>();
+        for (Call call = pendingCalls.next; !call.equals(pendingCalls); call = call.next) {
+            calls.add(call);
+        }
+        var failure = new Failure(ErrorCode.UNREACHABLE, endpoint + ": answers only through " + newRelay);
+        calls.forEach(call -> call.completeCall(failure));
+    }
+
+    private final class Call implements Consumer<Response> {
+        final @Nullable Endpoint callRelay;
+        private final Consumer<Response> handler;
+        private Call previous = this;
+        private Call next = this;
+
+        Call(@Nullable Endpoint callRelay, Consumer<Response> handler) {
+            this.callRelay = callRelay;
+            this.handler = handler;
+        }
+
+        boolean isLinked() {
+            return !next.equals(this);
+        }
+
+        void insertBefore(Call successor) {
+            previous = successor.previous;
+            next = successor;
+            previous.next = this;
+            successor.previous = this;
+        }
+
+        @Override
+        public void accept(Response response) {
+            observeResponse(callRelay, response);
+            completeCall(response);
+        }
+
+        void completeCall(Response response) {
+            if (isLinked()) {
+                previous.next = next;
+                next.previous = previous;
+                previous = this;
+                next = this;
+                handler.accept(response);
+            }
+        }
+    }
+}

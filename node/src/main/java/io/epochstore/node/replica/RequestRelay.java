@@ -1,0 +1,68 @@
+package io.epochstore.node.replica;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.node.membership.NodeContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Passes a request on to a peer that its client cannot reach, and returns the peer's response unchanged. */
+public final class RequestRelay {
+    /** Covers the verification of the largest blob. */
+    private static final int MAX_TIMEOUT_MILLIS = 600_000;
+
+    /** Admission does not see the size of a relayed response until it has arrived. */
+    private static final long MAX_EXPECTED_BYTES = 64 << 20;
+
+    private final NodeContext context;
+    private long expectedBytes;
+
+    public RequestRelay(NodeContext context) {
+        this.context = context;
+    }
+
+    public void relayRequest(BlobRequest.Relay relay, Consumer<Response> responder) {
+        ClusterMap map = context.view().findMap();
+        NodeInfo target = map == null ? null : map.findNode(relay.nodeId());
+        if (target == null || !target.endpoint().equals(relay.endpoint())) {
+            responder.accept(new Response.Failure(
+                    ErrorCode.UNREACHABLE,
+                    "the relay's map has no nodeId=%d at %s".formatted(relay.nodeId(), relay.endpoint())));
+            return;
+        }
+        Request request = relay.getRequest();
+        long responseBytes = estimateResponseBytes(request);
+        if (expectedBytes + responseBytes > MAX_EXPECTED_BYTES) {
+            responder.accept(new Response.Failure(
+                    ErrorCode.OVERLOADED, "the relay awaits responses of expectedBytes=" + expectedBytes));
+            return;
+        }
+        expectedBytes += responseBytes;
+        Lane readLane = responseBytes > Limits.MAX_INLINE_BYTES ? Lane.BULK : Lane.INTERACTIVE;
+        context.transport()
+                .sendRequest(
+                        target.endpoint(),
+                        request instanceof BlobRequest.Write write ? write.getLane() : readLane,
+                        request,
+                        TimeUnit.MILLISECONDS.toNanos(Math.clamp(relay.timeoutMillis(), 1, MAX_TIMEOUT_MILLIS)),
+                        response -> {
+                            expectedBytes -= responseBytes;
+                            responder.accept(response);
+                        });
+    }
+
+    private static long estimateResponseBytes(Request request) {
+        return switch (request) {
+            case BlobRequest.Read read -> Math.clamp(read.maxLength(), 0, Limits.CHUNK_BYTES);
+            case BlobRequest.ReadInline _ -> Limits.MAX_INLINE_BYTES;
+            case Request.GetMap _ -> Limits.CHUNK_BYTES;
+            default -> 0;
+        };
+    }
+}
