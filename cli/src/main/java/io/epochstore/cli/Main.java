@@ -14,6 +14,7 @@ import io.epochstore.cli.admin.UpgradeCommand;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
+import io.epochstore.cli.data.CodecPreloader;
 import io.epochstore.cli.data.GetCommand;
 import io.epochstore.cli.data.PutCommand;
 import io.epochstore.cli.local.ClusterCommand;
@@ -59,6 +60,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && List.of("put", "get").contains(arguments[0])) {
+            CodecPreloader.startPreloading();
+        }
         int exitCode = createCommandLine(arguments).execute(arguments);
         // A PrintStream hides its errors, and the output of put is the only record of the digests.
         if (exitCode == 0 && System.out.checkError()) {

@@ -38,6 +38,7 @@ final class DataConnection {
     ClientBuilder createBuilder(int fileCount) {
         Connection.Target target =
                 seeds.isEmpty() ? connection.resolveTarget() : connection.createRemoteTarget(List.of(), seeds);
+        CodecPreloader.loadCodecs();
         ClientBuilder builder = EpochstoreClient.builder()
                 .seeds(target.nodeEndpoints().isEmpty() ? listNodeEndpoints(target) : target.nodeEndpoints())
                 .threadCount(Math.clamp(

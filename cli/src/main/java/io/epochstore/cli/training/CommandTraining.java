@@ -46,8 +46,11 @@ public final class CommandTraining {
                 runCommand(directory, command.split(" ", -1));
             }
             runCommand(directory, "put", file.toString(), "--timeout=1s");
+            runCommand(directory, "put", "--tree", directory.toString(), "--timeout=100ms");
             runCommand(directory, "get", "0".repeat(2 * Digest.BYTE_COUNT), "--timeout=100ms");
-            runCommand(directory, "--help");
+            // Not the help of all commands: every start would then verify the signed jars that `credentials` uses, in
+            // 0.2 s.
+            runCommand(directory, "put", "--help");
         } finally {
             server.stop(0);
             PrivateFiles.deleteTree(directory);
