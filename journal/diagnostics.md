@@ -29,8 +29,10 @@ Six node processes under light HTTP load, one of them stopped and continued with
 | 100 ms | 50% | 6.2 s | 70 of 70 | 20 ms | 59 ms |
 | 1 s | 30% | 14.0 s | 37 of 41 | 12 ms | 311 ms |
 
-No other node was named, and the check cleared within 5 s. The fourth and sixth rows are at the thresholds of 10 ms and a quarter of the probes. At 240 and
-1,000 nodes the rules have run on modelled reports only (`DiagnosticsReportTest`).
+No other node was named, and the check cleared within 5 s. The fourth and sixth rows are at the thresholds of 10 ms and a quarter of the probes.
+
+With 240 nodes in 20 JVMs, one of them paused for 400 ms of every 500, exactly its 12 nodes were named, after 6.8 s in both runs. 1,000 nodes and
+slow disks have run on modelled reports only (`DiagnosticsReportTest`).
 
 ## Load
 
@@ -55,6 +57,8 @@ CPU time of `RpcMeter` and `LoadMeter` in a loop on one thread, with distinct bl
 Only a sampled request allocates. An operation costs a busy server about 13 µs, so a comparison of whole servers would not resolve this.
 One HTTP client that counted 4,999, 4,388 and 6,139 reads a second was estimated at 4,966, 4,474 and 5,849, with a stated error of 1.7%; its
 window and the ledger's differed by up to 2 s.
+At 240 nodes, with 1,200 reads a second spread over the gateways and 10,000 user agents, a client and a blob with a tenth of the reads each ranked
+first. In three windows the client had 115, 124 and 124 a second, estimated as 116, 124 and 123; the blob 110, 122 and 123, as 111, 122 and 119.
 
 A full report has 6.9 KB up to 64 nodes, 1.9 KB at 240 and 1.0 KB at 1,000, so a member receives under 0.5 MB/s. Reports are separate from
 heartbeats, which keeps them out of failure detection. At 1,000 nodes, a snapshot takes the member's loop under 1 ms, and the evaluation takes another

@@ -124,32 +124,34 @@ public final class DiagnosticsReport {
                 stalledNames);
     }
 
-    /** The free space is that of the cluster's status. A node that is being drained still takes its share of the growth. */
+    /** The free space is that of the cluster's status. The growth of nodes that are leaving ends up on the others. */
     private Diagnostics.Capacity describeCapacity(
             List<NodeInfo> nodes, Map<String, List<NodeDiagnostics>> reportsByNodeName) {
         long freeBytes = 0;
-        long growthBytesPerSecond = 0;
+        long totalGrowth = 0;
+        long homeGrowth = 0;
         String firstFullName = null;
-        long firstFullSeconds = Long.MAX_VALUE;
+        double firstFullSeconds = Double.POSITIVE_INFINITY;
         for (NodeInfo node : nodes) {
             List<NodeDiagnostics> reports = reportsByNodeName.get(node.name());
             long nodeGrowth = reports == null ? 0 : reports.getLast().growthBytesPerSecond();
-            growthBytesPerSecond += nodeGrowth;
+            totalGrowth += nodeGrowth;
             if (state.canBeHome(node)) {
                 long nodeFreeBytes =
                         observation.getNode(node.id()).getStatistics().freeBytes();
                 freeBytes += nodeFreeBytes;
-                if (nodeGrowth > 0 && nodeFreeBytes / nodeGrowth < firstFullSeconds) {
-                    firstFullSeconds = nodeFreeBytes / nodeGrowth;
+                homeGrowth += nodeGrowth;
+                if (nodeGrowth > 0 && (double) nodeFreeBytes / nodeGrowth < firstFullSeconds) {
+                    firstFullSeconds = (double) nodeFreeBytes / nodeGrowth;
                     firstFullName = node.name();
                 }
             }
         }
         return new Diagnostics.Capacity(
                 freeBytes,
-                growthBytesPerSecond,
-                growthBytesPerSecond == 0 ? null : freeBytes / growthBytesPerSecond,
+                totalGrowth,
+                totalGrowth == 0 ? null : freeBytes / totalGrowth,
                 firstFullName,
-                firstFullName == null ? null : firstFullSeconds);
+                firstFullName == null ? null : (long) (firstFullSeconds * homeGrowth / totalGrowth));
     }
 }

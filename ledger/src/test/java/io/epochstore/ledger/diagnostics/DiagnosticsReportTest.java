@@ -6,6 +6,7 @@ import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ClientIdentity;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.LoadEstimate;
@@ -185,6 +186,17 @@ class DiagnosticsReportTest {
         collectSlowNames(2);
         assertThat(createReport().describeDiagnostics().capacity())
                 .isEqualTo(new Diagnostics.Capacity(36_000, 60, 600L, "node-3", 100L));
+    }
+
+    @Test
+    void growthOfADrainingNodeShortensTheTimeOfTheOthers() {
+        ledger.submitOperation(OperationType.DRAIN, "node-1");
+        ledger.getMap().nodes().forEach(node -> ledger.freeBytesByName.put(node.name(), 6000L));
+        growthRates = _ -> 10;
+        collectSlowNames(2);
+
+        assertThat(createReport().describeDiagnostics().capacity())
+                .isEqualTo(new Diagnostics.Capacity(30_000, 60, 500L, "node-2", 500L));
     }
 
     /** Runs the cluster, and returns every name that was slow after any round of reports. */
