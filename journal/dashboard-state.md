@@ -34,7 +34,7 @@ another that was failing.
 |---|---|---|
 | The `admin-read` token saw enabled actions | Probe with an invalid change and read the 403; a field in `/v1/cluster`; a route | `GET /v1/token`. It needs no ledger state, so a sign-in works on a stale member |
 | A filter hid selected nodes | Drop them from the selection; act on the visible ones; name them | Name them in the bar and the dialog. Collecting nodes over several searches is what the filter is for |
-| Escape during a submission hid its failure | Reopen the dialog on a failure; keep it open | Keep it open. A reopened dialog failed when the user had begun another action. Chromium closes a dialog at the second Escape whatever the page does, so the page reopens it on `close` too |
+| Escape during a submission hid its failure | Reopen the dialog on a failure; keep it open | Keep it open. The dialog cannot be reopened once the user has begun another action. Chromium closes a dialog at the second Escape whatever the page does, so the page reopens it on `close` too |
 | One tile stood for four stages of a maintenance | The node's state; whether it is safe to stop and silent | The latter. A stopped node is gray only while it is safe to stop, so one whose copies are needed again turns red |
 
 ## The plot showed 6 of 15 writes a second

@@ -12,6 +12,7 @@ public final class Dashboard {
             "actions.js",
             "api.js",
             "controls.js",
+            "diagnostics.js",
             "dialog.js",
             "dom.js",
             "format.js",

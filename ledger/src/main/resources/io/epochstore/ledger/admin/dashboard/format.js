@@ -35,7 +35,9 @@ export function formatMicros(micros) {
 
 export function formatSeconds(seconds) {
   if (seconds < 100) return `${ROUNDED_NUMBER.format(seconds)} s`;
-  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 6000) return `${Math.round(seconds / 60)} min`;
+  const dayCount = Math.round(seconds / 86_400);
+  return dayCount < 3 ? `${(seconds / 3600).toFixed(1)} h` : formatCount(dayCount, 'day');
 }
 
 /** Returns the local time of day, after the date unless that is today. */

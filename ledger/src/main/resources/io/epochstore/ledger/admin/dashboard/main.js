@@ -3,6 +3,7 @@
 import { addActionListeners } from './actions.js';
 import { ApiError, endSession, getDocument, hasSession, isReadOnly, startSession } from './api.js';
 import { addControlListeners } from './controls.js';
+import { renderDiagnostics } from './diagnostics.js';
 import { addDialogListeners } from './dialog.js';
 import { getElement, renderInto } from './dom.js';
 import { formatTime } from './format.js';
@@ -16,6 +17,9 @@ const POLL_INTERVAL_MILLIS = 1000;
 
 /** Each request commits a ledger entry, and asking for the members also waits for the unreachable ones. */
 const MEMBER_POLL_INTERVAL_MILLIS = 5000;
+
+/** The nodes' reports change no faster. */
+const DIAGNOSTICS_POLL_INTERVAL_MILLIS = 2000;
 
 /** Limits the node list, which has about 700 bytes for each node, to this many nodes a second. */
 const POLLED_NODES_PER_SECOND = 300;
@@ -33,6 +37,7 @@ const clusterSource = { path: '/v1/cluster', render: renderCluster, getIntervalM
 const sources = [
   clusterSource,
   { path: '/v1/operations', render: renderOperations, getIntervalMillis: () => POLL_INTERVAL_MILLIS },
+  { path: '/v1/diagnostics', render: renderDiagnostics, getIntervalMillis: () => DIAGNOSTICS_POLL_INTERVAL_MILLIS },
   {
     path: '/v1/ledger/members',
     render: renderMembers,

@@ -15,6 +15,7 @@ const MAX_LABELED_NODES = 48;
 const selectedNames = new Set();
 let nodes = [];
 let knownNames = new Set();
+let slowNames = new Set();
 let statusFilter = null;
 let inspectedName = null;
 
@@ -43,11 +44,15 @@ export function addNodeListeners() {
 
 export function renderNodes(body, isCurrent) {
   nodes = body.nodes
-    .map((node) => ({ ...node, isCurrent }))
-    .map((node) => ({ ...node, status: STATUSES.find((status) => status.isMatch(node)) }))
+    .map((node) => addStatus({ ...node, isCurrent }))
     .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
   knownNames = new Set(nodes.map((node) => node.name));
   renderPanel();
+}
+
+/** The next node list shows these nodes as slow. */
+export function markSlowNodes(names) {
+  slowNames = new Set(names);
 }
 
 /** Returns a button that selects the storage nodes among `names`, which may also name ledger members and machines. */
@@ -56,6 +61,11 @@ export function createSelectButton(names) {
   return nodeNames.length > 0 && createElement('button',
     { 'data-select': JSON.stringify(nodeNames), title: formatNames(nodeNames, 30) },
     `Select ${formatCount(nodeNames.length, 'node')}`);
+}
+
+function addStatus(node) {
+  const markedNode = { ...node, isSlow: slowNames.has(node.name) };
+  return { ...node, status: STATUSES.find((status) => status.isMatch(markedNode)) };
 }
 
 function clearFilters() {

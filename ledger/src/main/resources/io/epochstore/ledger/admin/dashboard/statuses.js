@@ -16,6 +16,7 @@ export const STATUSES = [
   { key: 'unreachable', symbol: 'U', isMatch: (node) => !node.reachable },
   { key: 'suspected', symbol: '?', isMatch: (node) => node.suspected },
   { key: 'disk_fault', symbol: 'D', isMatch: (node) => !node.disk_healthy && node.heartbeat_age_millis !== null },
+  { key: 'slow', symbol: 'S', isMatch: (node) => node.isSlow },
   { key: 'draining', symbol: '↓', isMatch: (node) => node.state === 'DRAINING' },
   { key: 'drained', symbol: '○', isMatch: (node) => node.state === 'DRAINED' },
   { key: 'pending', symbol: '+', isMatch: (node) => node.state === 'PENDING' },

@@ -28,7 +28,7 @@ class LargeClusterDashboardTest {
         browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
         browser.waitForText(
                 "#legend",
-                "Active 970",
+                "Active 969", "Slow 1",
                 "Safe to stop 16",
                 "Entering maintenance 1",
                 "Not safe to stop 1",
@@ -37,6 +37,11 @@ class LargeClusterDashboardTest {
         browser.waitForText("#totals", "1 live copy: 3 blobs");
         browser.waitForText("#checks", MockAdminApi.HOSTILE_TEXT);
         browser.waitForText("#operations", "75%", MockAdminApi.HOSTILE_TEXT);
+        browser.waitForText("#slow-nodes", "node-3", "probes p75 80 ms, typically 0.2 ms", "988 of 1,000 nodes report");
+        browser.waitForText("#hot-blobs", MockAdminApi.LOST_DIGEST, "41.3K/s ±4%", "162 MiB/s on 3 nodes");
+        browser.waitForText("#heavy-clients", "10.0.4.17", MockAdminApi.HOSTILE_TEXT);
+        browser.waitForText("#scrub", "25%", "8 days on node-5", "Stalled: node-6");
+        browser.waitForText("#capacity", "About 46 days", "node-9 fills first, in about 10.0 h");
         assertThat(browser.countElements("main img")).isZero();
         assertThat((Long) browser.evaluateExpression("document.getElementById('racks').offsetHeight"))
                 .isLessThan(700);
@@ -87,10 +92,11 @@ class LargeClusterDashboardTest {
         browser.clickElement("[data-status=down]");
         browser.clickElement("[data-node=node-45]");
         browser.waitForText("#history", "no heartbeat");
+        browser.clickElement("#history summary");
         browser.saveScreenshot("phone");
 
         assertThat(browser.evaluateExpression("""
-                        [...document.querySelectorAll('html, #history, #operations, #action-bar')]
+                        [...document.querySelectorAll('html, #diagnostics, #history, #operations, #action-bar')]
                             .filter((element) => element.scrollWidth > element.clientWidth).map(({ id }) => id)""")).isEqualTo(List.of());
         assertThat((Long) browser.evaluateExpression("document.querySelector('#history td:last-child').offsetWidth"))
                 .isGreaterThan(250);

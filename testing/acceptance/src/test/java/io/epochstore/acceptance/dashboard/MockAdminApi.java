@@ -64,6 +64,7 @@ final class MockAdminApi implements AutoCloseable {
         addQuery(
                 "/v1/ledger/members",
                 _ -> formatList("members", Stream.of("{\"name\": \"ledger-1\", \"role\": \"leader\"}")));
+        addQuery("/v1/diagnostics", _ -> formatDiagnostics());
         addQuery("/v1/history", MockAdminApi::formatHistory);
         router.addRoute(HttpMethod.POST, "/v1/operations", AccessPolicy.PUBLIC, this::handleOperation);
         server = new HttpServer(
@@ -150,6 +151,25 @@ final class MockAdminApi implements AutoCloseable {
                                 .collect(Collectors.joining(",")),
                         LOST_DIGEST,
                         TRAFFIC);
+    }
+
+    private static String formatDiagnostics() {
+        return """
+                {"stale": false, "node_count": 1000, "reporting_node_count": 988,
+                 "slow_nodes": [{"node": "node-3", "host": "store-3", "causes": ["probes"], "latency": {"peer_p75_micros": 80000}}],
+                 "typical_latency": {"peer_p75_micros": 200},
+                 "hot_blobs": [{"digest": "%2$s", "load": %1$s, "node_count": 3, "nodes": ["node-1", "node-2", "node-4"]}],
+                 "heavy_clients": [{"address": "10.0.4.17", "name": "%3$s", "protocol": "http", "load": %1$s}],
+                 "scrub": {"scrubbed_bytes": 1500000000000000, "total_bytes": 6000000000000000, "bytes_per_second": 9000000000,
+                           "estimated_pass_seconds": 691200, "slowest_node": "node-5", "stalled_nodes": ["node-6"]},
+                 "capacity": {"free_bytes": 2000000000000000, "growth_bytes_per_second": 500000000,
+                              "estimated_seconds_until_full": 4000000, "first_full_node": "node-9",
+                              "estimated_seconds_until_first_full": 36000}}"""
+                .formatted(
+                        """
+                        {"estimated_requests_per_second": 41250.5, "estimated_bytes_per_second": 170000000, "relative_error": 0.04}""",
+                        LOST_DIGEST,
+                        HOSTILE_TEXT);
     }
 
     /** Rack 8 is in maintenance: node-160 enters it, node-161 and node-162 are stopped, and node-162 and node-163 are needed. */
