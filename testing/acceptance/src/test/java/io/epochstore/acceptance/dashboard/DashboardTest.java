@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.common.Polling;
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.launcher.LocalCluster;
@@ -11,6 +13,7 @@ import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -44,6 +47,7 @@ class DashboardTest {
 
         checkRoles();
         signIn(cluster.getCredentials().readToken(Role.ADMIN));
+        checkDiagnostics();
         checkUnsafeDrainIsRefused();
         checkHostileTextStaysText();
         checkDrainAndCancellation();
@@ -73,6 +77,18 @@ class DashboardTest {
         browser.waitForText("#sign-in", "Token");
         assertThat(browser.evaluateExpression("sessionStorage.length + localStorage.length + document.cookie.length"))
                 .isEqualTo(0L);
+    }
+
+    private void checkDiagnostics() {
+        Digest digest = fixture.getClient().put(new byte[1000]).digest();
+        Polling.waitUntil("a hot blob in the dashboard", ClusterFixture.TIMEOUT, () -> {
+            IntStream.range(0, 100).forEach(_ -> fixture.getClient().get(digest));
+            return browser.countElements("#hot-blobs [title='%s']".formatted(digest)) == 1
+                    && browser.countElements("#heavy-clients li") > 0;
+        });
+        browser.waitForText("#slow-nodes", "None");
+        browser.waitForText("#scrub", "% of this pass");
+        browser.waitForText("#capacity", " free");
     }
 
     private void checkUnsafeDrainIsRefused() {

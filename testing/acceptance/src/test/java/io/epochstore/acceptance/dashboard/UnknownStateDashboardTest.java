@@ -62,10 +62,10 @@ class UnknownStateDashboardTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(MAX_DELAY);
         assertThat(browser.evaluateExpression("document.title")).isEqualTo("Unknown · Epochstore");
         assertThat((String) browser.evaluateExpression("""
-                        [...document.querySelectorAll('header, #totals, .plot-legend, #legend, #node-panel')]
+                        [...document.querySelectorAll('header, #totals, .plot-legend, #legend, #node-panel, #diagnostics')]
                             .map((element) => element.innerText).join()"""))
                 .contains("Unknown 3", "Safe to stop\nUnknown")
-                .doesNotContain("Healthy", "live copies", "3 up", "settled", "leader", "Active", "/s");
+                .doesNotContain("Healthy", "live copies", "3 up", "settled", "leader", "Active", "/s", " free");
         browser.waitForText("#banner", expectedCause);
     }
 }
