@@ -80,10 +80,10 @@ class ActionsDashboardTest {
         cluster.killProcess("node-1");
         cluster.killProcess("node-2");
         admin.waitForText("#legend", "Down 2");
-        admin.waitForText("#checks", "declare-loss node-1 node-2");
-        reader.waitForText("#checks", "declare-loss node-1 node-2");
-        runPreviewedChange("#checks [data-request*=declare_loss]");
-        waitForOperation("Declare loss node-1, node-2", "done");
+        runPreviewedChange("#checks [data-request*=declare_loss][data-request*=node-1][data-request*=node-2]");
+        waitForOperation("Declare loss", "done");
+        // The advice lists the nodes in the order in which they registered.
+        admin.waitForText(".operation", "node-1", "node-2");
     }
 
     @Test

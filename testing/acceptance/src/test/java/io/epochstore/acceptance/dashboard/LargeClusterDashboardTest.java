@@ -28,7 +28,8 @@ class LargeClusterDashboardTest {
         browser.waitForCount(".node", MockAdminApi.NODE_COUNT);
         browser.waitForText(
                 "#legend",
-                "Active 969", "Slow 1",
+                "Active 969",
+                "Slow 1",
                 "Safe to stop 16",
                 "Entering maintenance 1",
                 "Not safe to stop 1",

@@ -164,12 +164,8 @@ final class MockAdminApi implements AutoCloseable {
                            "estimated_pass_seconds": 691200, "slowest_node": "node-5", "stalled_nodes": ["node-6"]},
                  "capacity": {"free_bytes": 2000000000000000, "growth_bytes_per_second": 500000000,
                               "estimated_seconds_until_full": 4000000, "first_full_node": "node-9",
-                              "estimated_seconds_until_first_full": 36000}}"""
-                .formatted(
-                        """
-                        {"estimated_requests_per_second": 41250.5, "estimated_bytes_per_second": 170000000, "relative_error": 0.04}""",
-                        LOST_DIGEST,
-                        HOSTILE_TEXT);
+                              "estimated_seconds_until_first_full": 36000}}""".formatted("""
+                        {"estimated_requests_per_second": 41250.5, "estimated_bytes_per_second": 170000000, "relative_error": 0.04}""", LOST_DIGEST, HOSTILE_TEXT);
     }
 
     /** Rack 8 is in maintenance: node-160 enters it, node-161 and node-162 are stopped, and node-162 and node-163 are needed. */
