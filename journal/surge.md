@@ -72,6 +72,19 @@ Latency was normal after 2 s in all six runs.
 A throttle from the first handshake was too strict. 200 uploads from one host can overload a gateway on a busy machine, and
 `GatewayOverloadTest` then failed once with a client's timeout, probably its 2 s for connecting. `HandshakeThrottle` now lets 256 handshakes pass first.
 
+## On 32 cores the generator was the limit
+
+With 4 server CPUs, 16 client threads offer over 550,000 ops/s. One native run each, on 32-vCPU AMD EPYC guests. Only the first had its guest to itself; the
+others had the highest scheduling weight on a busy one, and 15 s of warm-up.
+
+| Generator | Goodput, % of the peak | Cause |
+|---|---|---|
+| Unchanged | 42; 23 | One collector thread fell behind the clients' backlog: seven pauses of 0.9 to 1.7 s in the second run |
+| More collector threads | 67 | Its own memory limit shed reads but no writes, so for four seconds the queues held mostly PUTs |
+| **And no limit of its own** | 92 | |
+
+Over HTTPS the unchanged generator gave 80%, and the last one 89%. That loss is in the first two seconds, when the clients open their connections.
+
 ## The restart
 
 A profile of 17 CPU seconds has 7 in the compilers, 5 on the handshake thread, 3 on the loops and 1 in the start. The generator uses 3 to 5 of its 6 CPUs.

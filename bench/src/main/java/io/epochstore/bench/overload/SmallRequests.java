@@ -43,10 +43,10 @@ final class SmallRequests {
         this.context = context;
         ClientFactory factory = context.clients();
         List<ClientInstance> clients = factory.createGroup(clientCount, clientCount, factory::createDefaultClient);
-        // With the usual limit, the generator would shed a surge's reads before the client had to. They hold no
-        // content.
+        // The drivers bound their backlog. The generator's own limit would shed reads before writes, and change the
+        // mix.
         load = LoadContext.create(createWorkload(List.of()), 0, clients, Share.WHOLE)
-                .withMemoryBytes(Runtime.getRuntime().maxMemory());
+                .withMemoryBytes(Long.MAX_VALUE);
         // Other clients write the preload and read back, so that the measured ones open no connections in advance.
         List<ClientInstance> auditClients = factory.createGroup(clientCount, clientCount, factory::createJavaClient);
         List<ClientInstance> auditInstances = IntStream.range(0, clientCount)
