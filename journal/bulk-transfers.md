@@ -84,3 +84,21 @@ These are profiles of the nodes before the changes above, in % of their CPU time
   aligned buffers would need another record format, since a direct write needs the alignment of the record's offset, which is unknown at that time.
 - **`large.json` misses its limits while data moves.** With TLS on 5 CPUs, 300 ops/s and half of the preload, the first window had 3.9/11 natively and
   3.8/5.2 over HTTPS. The worst had 28/64 and 249/287, during the drain and the addition. One run each; no operation failed.
+
+## On an idle guest with 32 vCPUs
+
+One run each of `bench overload bulk`, GET/PUT p99 in ms. The host withheld up to 6% of the CPU time.
+
+| Servers | Baseline | Beside downloads | Beside uploads |
+|---|---|---|---|
+| Native, 4 CPUs | 1.1/2.8 | 4.9/13.7 | 4.9/16.0 |
+| ... with `SCHED_IDLE` | 0.7/2.0 | 3.0/6.6 | 3.0/24.3 |
+| Native, 16 CPUs | 0.6/2.0 | 2.7/7.9 | 2.4/40.5 |
+| HTTPS, 4 CPUs | 1.5/2.7 | 3.3/5.3 | 3.2/7.1 |
+| ... with `SCHED_IDLE` | 2.1/4.8 | 3.1/5.0 | 3.2/8.3 |
+
+GETs meet the target. More CPUs make PUTs beside uploads slower, not faster, which points to the one disk, written at about 1.5 GB/s. A lower threshold for
+`UploadPacer` was not tried: a node always has small writes, so any jitter of its disk would then hold uploads at the pacer's floor.
+
+A burst of uploads reached 83% of the best rate natively, and 65% over HTTPS. There the spool is a fourth copy on the same disk, which would allow 75% if the disk is
+the limit. Leaving the bodies in their sockets until memory is free would avoid it, but lets slow clients delay others again, and is not built.
