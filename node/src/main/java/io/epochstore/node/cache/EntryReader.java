@@ -3,6 +3,7 @@ package io.epochstore.node.cache;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryRequest.ReadEntryChunk;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -73,6 +74,7 @@ public final class EntryReader {
         private final long offset;
         private final Consumer<@Nullable Payload> callback;
         private final Deque<Endpoint> unaskedSources = new ArrayDeque<>(sources);
+        private final long startNanos = client.loop().readNanos();
         private EventLoop.Timer hedgeTimer = () -> {};
         private int pendingCount;
         private boolean isFinished;
@@ -87,6 +89,14 @@ public final class EntryReader {
             if (source != null) {
                 pendingCount++;
                 hedgeTimer = client.loop().schedule(HEDGE_DELAY_NANOS, this::askNextSource);
+                sendRequest(source);
+            } else if (pendingCount == 0) {
+                callback.accept(null);
+            }
+        }
+
+        private void sendRequest(Endpoint source) {
+            if (!isFinished) {
                 client.transport()
                         .sendRequest(
                                 source,
@@ -94,13 +104,18 @@ public final class EntryReader {
                                 new ReadEntryChunk(header.id(), offset),
                                 TIMEOUT_NANOS,
                                 response -> handleResponse(source, response));
-            } else if (pendingCount == 0) {
-                callback.accept(null);
             }
         }
 
         private void handleResponse(Endpoint source, Response response) {
             if (isFinished) {
+                return;
+            }
+            if (response instanceof Response.Failure failure
+                    && failure.code() == ErrorCode.OVERLOADED
+                    && client.loop().readNanos() - startNanos < TIMEOUT_NANOS) {
+                // The node still has the value, and a download that has begun cannot become a miss.
+                client.loop().schedule(HEDGE_DELAY_NANOS, () -> sendRequest(source));
                 return;
             }
             pendingCount--;

@@ -46,7 +46,7 @@ class EntryReplicationTest {
     private static final Digest KEY = EntryKeys.computeNamedKey("key");
     private static final Duration HANDOFF_DURATION = Duration.ofSeconds(10);
 
-    private record Node(SimulatedLoop loop, EntryStore store, EntryClient client) {}
+    private record Node(SimulatedLoop loop, EntryStore store, EntryServer server, SimulatedTransport transport, EntryClient client) {}
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
@@ -68,7 +68,7 @@ class EntryReplicationTest {
             transport.setRequestHandler(server);
             var client = new EntryClient(loop, transport, new EntryPlacement(loop::readNanos, suspectedIds::contains));
             new EntryHandoff(endpoint.name(), client, server).start();
-            nodes.add(new Node(loop, store, client));
+            nodes.add(new Node(loop, store, server, transport, client));
         }
         publishSet(List.of(), 0, 1, 2);
     }
@@ -108,6 +108,19 @@ class EntryReplicationTest {
         long startNanos = scheduler.readNanos();
         assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);
         assertThat(scheduler.readNanos() - startNanos).isLessThan(2 * EntryReader.HEDGE_DELAY_NANOS);
+    }
+
+    @Test
+    void completesADownloadAfterAllNodesWereOverloaded() {
+        byte[] value = createValue(3 * CHUNK_BYTES);
+        writeValue(KEY, value);
+        EntryReader reader = lookUpEntry(KEY);
+        for (Node node : nodes) {
+            node.transport().setRequestHandler((_, responder) -> responder.accept(new Response.Failure(ErrorCode.OVERLOADED, "full")));
+            node.loop().schedule(Duration.ofSeconds(1).toNanos(), () -> node.transport().setRequestHandler(node.server()));
+        }
+
+        assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);
     }
 
     @Test
