@@ -52,6 +52,18 @@ final class NodeMetrics {
                 "index.limit.bytes",
                 "Index memory at which the node is full",
                 state -> state.store().indexLimitBytes());
+        addGauge(
+                "cache.entries",
+                "Stored entries of build caches",
+                state -> state.entries().entryCount());
+        addGauge(
+                "cache.bytes",
+                "Disk space of those entries",
+                state -> state.entries().usedBytes());
+        addGauge(
+                "cache.limit.bytes",
+                "Disk space above which entries are evicted",
+                state -> state.entries().limitBytes());
         addGauge("http.connections", "Open HTTP connections", _ -> connectionCount.getAsInt());
         addGauge("blobs", "Stored blobs", state -> state.statistics().blobCount());
         addGauge(

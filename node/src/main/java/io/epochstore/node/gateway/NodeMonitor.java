@@ -1,6 +1,7 @@
 package io.epochstore.node.gateway;
 
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.node.cache.store.EntryUsage;
 import io.epochstore.node.diagnostics.LoadMeter;
 import io.epochstore.store.StoreStatus;
 import java.util.function.Consumer;
@@ -14,7 +15,12 @@ public interface NodeMonitor {
      * @param suspectedPeerCount the peers that gossip suspects
      */
     record Snapshot(
-            long epoch, boolean isDiskHealthy, int suspectedPeerCount, StoreStatus store, NodeStatistics statistics) {}
+            long epoch,
+            boolean isDiskHealthy,
+            int suspectedPeerCount,
+            StoreStatus store,
+            NodeStatistics statistics,
+            EntryUsage entries) {}
 
     /** Returns the node's epoch, or 0 while it is not registered (P1). */
     long getReportedEpoch();

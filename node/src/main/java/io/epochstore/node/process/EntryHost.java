@@ -12,7 +12,6 @@ import io.epochstore.node.cache.SpaceGovernor;
 import io.epochstore.node.cache.store.EntryStore;
 import io.epochstore.node.gateway.LocalEntries;
 import io.epochstore.store.SegmentStore;
-import java.nio.file.Path;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +22,6 @@ final class EntryHost implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 3;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-    /** The index may take this fraction of the node's heap. */
-    private static final int HEAP_DIVISOR = 8;
-
     private final String nodeName;
     private final EventLoop loop;
     private final ThreadPoolExecutor diskExecutor;
@@ -35,13 +31,7 @@ final class EntryHost implements AutoCloseable {
     private final EntryPlacement placement;
 
     /** Creates the host, whose handler passes all other requests to {@code replica}. */
-    EntryHost(
-            String nodeName,
-            EventLoop loop,
-            Path directory,
-            long heapBytes,
-            SegmentStore blobStore,
-            ReplicaHost replica) {
+    EntryHost(String nodeName, EventLoop loop, EntryStore store, SegmentStore blobStore, ReplicaHost replica) {
         this.nodeName = nodeName;
         this.loop = loop;
         diskExecutor = new ThreadPoolExecutor(
@@ -53,7 +43,7 @@ final class EntryHost implements AutoCloseable {
                 Thread.ofPlatform().name(nodeName + "-entries-", 0).daemon().factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
         diskExecutor.allowCoreThreadTimeOut(true);
-        store = new EntryStore(directory, heapBytes / HEAP_DIVISOR, loop::readWallClockMillis);
+        this.store = store;
         server = new EntryServer(loop, store, diskExecutor, replica);
         governor = new SpaceGovernor(loop, server, blobStore::getFreeBytes);
         placement = new EntryPlacement(loop::readNanos, replica::isSuspected);

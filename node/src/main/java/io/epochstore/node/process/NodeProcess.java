@@ -12,6 +12,7 @@ import io.epochstore.net.NettyTransport;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;
 import io.epochstore.net.security.Credentials;
+import io.epochstore.node.cache.store.EntryStore;
 import io.epochstore.node.gateway.Gateway;
 import io.epochstore.node.gateway.GatewayConfig;
 import io.epochstore.node.gateway.LocalReplica;
@@ -41,6 +42,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final String STORE_DIRECTORY = "store";
     private static final String SPOOL_DIRECTORY = "spool";
     private static final String CACHE_DIRECTORY = "cache";
+    private static final int ENTRY_INDEX_HEAP_DIVISOR = 8;
 
     private final NodeProcessConfig config;
     private final long heapBytes;
@@ -126,14 +128,13 @@ public final class NodeProcess implements AutoCloseable {
             store.getStore().enableFileRanges();
         }
         loop.execute(TimeSlice::shortenSlice);
-        ReplicaHost replica = new ReplicaHost(loop, store.getStore());
-        EntryHost entries = resources.addResource(new EntryHost(
-                config.name(),
-                loop,
+        var entryStore = new EntryStore(
                 config.dataDirectory().resolve(CACHE_DIRECTORY),
-                heapBytes,
-                store.getStore(),
-                replica));
+                heapBytes / ENTRY_INDEX_HEAP_DIVISOR,
+                loop::readWallClockMillis);
+        ReplicaHost replica = new ReplicaHost(loop, store.getStore(), entryStore);
+        EntryHost entries =
+                resources.addResource(new EntryHost(config.name(), loop, entryStore, store.getStore(), replica));
         var cacheHandler = new CacheHandler(loop, entries.getHandler());
         RpcServer rpcServer = resources.addResource(RpcServer.start(
                 loop,

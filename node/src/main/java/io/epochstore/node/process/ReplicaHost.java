@@ -13,6 +13,7 @@ import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.node.StorageNode;
+import io.epochstore.node.cache.store.EntryStore;
 import io.epochstore.node.diagnostics.DiagnosticsReporter;
 import io.epochstore.node.diagnostics.LoadMeter;
 import io.epochstore.node.diagnostics.RpcMeter;
@@ -35,6 +36,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     private final NettyEventLoop loop;
     private final BlobStore store;
+    private final EntryStore entryStore;
     private final LoadMeter loadMeter =
             new LoadMeter(() -> ThreadLocalRandom.current().nextDouble());
     private final RpcMeter rpcMeter;
@@ -43,9 +45,10 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
     /** The live view of {@link Gossip#getSuspectedNodeIds}, once the node has started. */
     private volatile Set<Integer> suspectedNodeIds = Set.of();
 
-    ReplicaHost(NettyEventLoop loop, BlobStore store) {
+    ReplicaHost(NettyEventLoop loop, BlobStore store, EntryStore entryStore) {
         this.loop = loop;
         this.store = store;
+        this.entryStore = entryStore;
         rpcMeter = new RpcMeter(loop, loadMeter);
     }
 
@@ -126,6 +129,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
                 node.isDiskHealthy(),
                 suspectedNodeIds.size(),
                 store.getStatus(),
-                node.getStatistics()))));
+                node.getStatistics(),
+                entryStore.getUsage()))));
     }
 }

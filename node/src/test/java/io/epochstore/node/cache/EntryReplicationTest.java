@@ -46,7 +46,12 @@ class EntryReplicationTest {
     private static final Digest KEY = EntryKeys.computeNamedKey("key");
     private static final Duration HANDOFF_DURATION = Duration.ofSeconds(10);
 
-    private record Node(SimulatedLoop loop, EntryStore store, EntryServer server, SimulatedTransport transport, EntryClient client) {}
+    private record Node(
+            SimulatedLoop loop,
+            EntryStore store,
+            EntryServer server,
+            SimulatedTransport transport,
+            EntryClient client) {}
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
@@ -116,8 +121,13 @@ class EntryReplicationTest {
         writeValue(KEY, value);
         EntryReader reader = lookUpEntry(KEY);
         for (Node node : nodes) {
-            node.transport().setRequestHandler((_, responder) -> responder.accept(new Response.Failure(ErrorCode.OVERLOADED, "full")));
-            node.loop().schedule(Duration.ofSeconds(1).toNanos(), () -> node.transport().setRequestHandler(node.server()));
+            node.transport()
+                    .setRequestHandler(
+                            (_, responder) -> responder.accept(new Response.Failure(ErrorCode.OVERLOADED, "full")));
+            node.loop()
+                    .schedule(
+                            Duration.ofSeconds(1).toNanos(),
+                            () -> node.transport().setRequestHandler(node.server()));
         }
 
         assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);

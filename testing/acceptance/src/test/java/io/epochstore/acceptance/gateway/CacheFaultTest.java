@@ -17,6 +17,7 @@ import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +88,9 @@ class CacheFaultTest {
         cluster.killProcess("node-2");
         new CacheClient(fixture, "node-3").assertHit("/cache/used", value);
         assertThat(countEntryBytes("node-3")).isBetween(3L << 20, 4L << 20);
+        assertThat(new GatewayClient(fixture, "node-3").getPath("/metrics").body())
+                .asString(StandardCharsets.UTF_8)
+                .containsPattern("epochstore_node_cache_entries\\S+ [34]\\d\\.0");
 
         fixture.getAdminClient().updateSettings(Map.of("cache_size", "0"));
         waitUntilEntryBytesAreAtMost("node-3", 0);

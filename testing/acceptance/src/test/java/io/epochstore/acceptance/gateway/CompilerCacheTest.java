@@ -154,7 +154,11 @@ class CompilerCacheTest {
     }
 
     private List<String> readCcacheStatistics() {
-        return runTool("ccache", "--print-stats").assertSuccess().stdout().lines().toList();
+        return runTool("ccache", "--print-stats")
+                .assertSuccess()
+                .stdout()
+                .lines()
+                .toList();
     }
 
     private void startSccache(String nodeName, Map<String, String> credentials) {
