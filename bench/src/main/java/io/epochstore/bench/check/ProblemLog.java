@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Counts problems by reason, and keeps the first few of each reason as samples. Thread-safe. */
+/** Counts problems by reason, and keeps the first ones of each reason as samples. Thread-safe. */
 public final class ProblemLog {
-    private static final int SAMPLES_PER_REASON = 3;
+    /** Enough to find the cause of each failure in a run that has few. */
+    private static final int SAMPLES_PER_REASON = 100;
 
     private final SortedMap<String, Long> counts = new TreeMap<>();
     private final SortedMap<String, List<String>> samples = new TreeMap<>();
@@ -43,8 +45,14 @@ public final class ProblemLog {
         return new TreeMap<>(counts);
     }
 
+    /** Returns the first sample of each reason, then the second, and so on, so that a short prefix covers all reasons. */
     public synchronized List<String> getSamples() {
-        return samples.values().stream().flatMap(List::stream).toList();
+        return IntStream.range(0, SAMPLES_PER_REASON)
+                .boxed()
+                .flatMap(index -> samples.values().stream()
+                        .filter(texts -> index < texts.size())
+                        .map(texts -> texts.get(index)))
+                .toList();
     }
 
     private void addSample(String reason, Supplier<String> sample) {

@@ -54,6 +54,9 @@ public final class BenchCommand extends SupervisedCommand {
     private LoadOptions load = new LoadOptions();
 
     @Mixin
+    private SeparateClientsOption separateClients = new SeparateClientsOption();
+
+    @Mixin
     private ServerOptions servers = new ServerOptions();
 
     @Mixin
@@ -87,11 +90,12 @@ public final class BenchCommand extends SupervisedCommand {
                         .orElse(0);
         int instanceCount =
                 load.chooseInstanceCount(servers.confineGenerator(supervisor), workload.clientCount(), peakRate);
+        int clientCount = separateClients.countClients(workload, 1, instanceCount);
         Report report;
         try (TemporaryCluster temporaryCluster = servers.createCluster(supervisor)) {
             LocalCluster cluster = temporaryCluster.startCluster(options, workload.getSpareNodeCount());
             ClusterAccess access = temporaryCluster.createAccess(workload.hasPartition(), supervisor::abortCommand);
-            try (Generator generator = new Generator(access, protocol, Share.WHOLE, instanceCount)) {
+            try (Generator generator = new Generator(access, protocol, Share.WHOLE, instanceCount, clientCount)) {
                 Environment environment = new Environment(
                         null,
                         (maps, _) -> new LocalFaults(workload.seed(), cluster, maps, instanceCount),

@@ -56,6 +56,9 @@ public final class GenerateCommand extends SupervisedCommand {
     @Mixin
     private LoadOptions load = new LoadOptions();
 
+    @Mixin
+    private SeparateClientsOption separateClients = new SeparateClientsOption();
+
     @Override
     protected int runCommand(Supervisor supervisor) throws IOException, InterruptedException {
         Workload workload = remote.parseWorkload();
@@ -68,10 +71,11 @@ public final class GenerateCommand extends SupervisedCommand {
         double rateScale = rate.getRateScale();
         int instanceCount = load.chooseInstanceCount(
                 Runtime.getRuntime().availableProcessors(), Math.ceilDiv(workload.clientCount(), generatorCount));
+        int clientCount = separateClients.countClients(workload, generatorCount, instanceCount);
         Files.write(outputFile, new byte[0]); // Fails now rather than after the run, and leaves no older result.
         ClusterAccess access = remote.connectCluster(supervisor);
         try (AdminClient admin = access.admin();
-                Generator generator = new Generator(access, load.getProtocol(), share, instanceCount)) {
+                Generator generator = new Generator(access, load.getProtocol(), share, instanceCount, clientCount)) {
             FaultSchedule schedule =
                     remote.createSchedule(workload, generator.getObserver().getMap(), admin);
             Set<Integer> instanceIndexes =

@@ -28,6 +28,12 @@ public record ClusterAccess(
         return new NettyEventLoop(threadName, fatalErrorHandler);
     }
 
+    /** Returns the access for a client that cannot resume the TLS sessions of any other. */
+    ClusterAccess withSeparateTlsSessions() {
+        DriverCredentials newCredentials = credentials == null ? null : credentials.createCopy();
+        return new ClusterAccess(seeds, admin, newCredentials, isPartitionable, fatalErrorHandler);
+    }
+
     public Transport createTransport(NettyEventLoop loop, @Nullable InetAddress localAddress) {
         return new NettyTransport(
                 loop, null, credentials == null ? null : credentials.getClientCredentials(), localAddress);

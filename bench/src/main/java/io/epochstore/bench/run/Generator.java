@@ -14,6 +14,12 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
+import io.epochstore.bench.driver.MultiClientDriver;
+import io.epochstore.bench.load.ClosedLoop;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.runtime.Endpoint;
+import java.net.InetAddress;
+import java.util.concurrent.atomic.LongAdder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,18 +33,26 @@ public final class Generator implements AutoCloseable {
     private final ClusterAccess access;
     private final Protocol protocol;
     private final Share share;
+    private final int clientCount;
     private final MapObserver observer;
     private final FaultLog faults = new FaultLog();
     private final List<NettyEventLoop> loops = new ArrayList<>();
+    private final List<ConnectionOpener> connectionOpeners = new ArrayList<>();
     private final List<ClientInstance> instances;
 
     public Generator(ClusterAccess access, Protocol protocol, Share share, int instanceCount) {
+        this(access, protocol, share, instanceCount, instanceCount);
+    }
+
+    /** Distributes {@code clientCount} separate clients over the loops of {@code instanceCount} instances, at least one each. */
+    public Generator(ClusterAccess access, Protocol protocol, Share share, int instanceCount, int clientCount) {
+        this.clientCount = Math.max(instanceCount, clientCount);
         this.access = access;
         this.protocol = protocol;
         this.share = share;
         this.observer = new MapObserver(access);
         this.instances = IntStream.range(0, instanceCount)
-                .mapToObj(index -> createInstance(share.index() * MAX_INSTANCE_COUNT + index))
+                .mapToObj(localIndex -> createInstance(localIndex, instanceCount))
                 .toList();
     }
 
@@ -62,6 +76,28 @@ public final class Generator implements AutoCloseable {
         return instances;
     }
 
+    /** Returns the number of clients that have their own map and connections. */
+    int getClientCount() {
+        return clientCount;
+    }
+
+    /** Whether {@link #openConnections} has work to do, which is when Java clients share loops. */
+    boolean needsOpenConnections() {
+        return !connectionOpeners.isEmpty();
+    }
+
+    /** Connects each separate client to each active node, or renews the connection's idle timeout. Returns the number of failures. */
+    long openConnections() {
+        List<Endpoint> endpoints = observer.getMap().nodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE)
+                .map(NodeInfo::endpoint)
+                .toList();
+        LongAdder failureCount = new LongAdder();
+        ClosedLoop.runInParallel(
+                connectionOpeners.size(), index -> connectionOpeners.get(index).pingEndpoints(endpoints, failureCount));
+        return failureCount.sum();
+    }
+
     FaultLog getFaults() {
         return faults;
     }
@@ -72,23 +108,36 @@ public final class Generator implements AutoCloseable {
         observer.close();
     }
 
-    private ClientInstance createInstance(int index) {
+    private ClientInstance createInstance(int localIndex, int instanceCount) {
+        int index = share.index() * MAX_INSTANCE_COUNT + localIndex;
         NettyEventLoop loop = access.createLoop("bench-client-" + index);
         loops.add(loop);
-        Transport transport =
-                access.createTransport(loop, access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null);
-        BlobDriver driver = protocol.isHttp()
-                ? createHttpDriver(loop, index)
-                : new NativeDriver(
-                        loop,
-                        transport,
-                        new ClientConfig(access.seeds()).withWriteForwarding(protocol == Protocol.FORWARDING));
-        return new ClientInstance(index, loop, driver, transport);
+        InetAddress localAddress = access.isPartitionable() ? LocalFaults.getInstanceAddress(index) : null;
+        boolean hasSharedLoops = clientCount > instanceCount;
+        List<Transport> transports = new ArrayList<>();
+        List<BlobDriver> drivers = new ArrayList<>();
+        for (int clientIndex = localIndex; clientIndex < clientCount; clientIndex += instanceCount) {
+            ClusterAccess clientAccess = hasSharedLoops ? access.withSeparateTlsSessions() : access;
+            transports.add(clientAccess.createTransport(loop, localAddress));
+            drivers.add(
+                    protocol.isHttp()
+                            ? createHttpDriver(loop, clientAccess, index)
+                            : new NativeDriver(
+                                    loop,
+                                    transports.getLast(),
+                                    new ClientConfig(access.seeds())
+                                            .withWriteForwarding(protocol == Protocol.FORWARDING)));
+        }
+        if (hasSharedLoops && !protocol.isHttp()) {
+            connectionOpeners.add(new ConnectionOpener(loop, transports));
+        }
+        BlobDriver driver = drivers.size() == 1 ? drivers.getFirst() : new MultiClientDriver(drivers, loop.getRandom());
+        return new ClientInstance(index, loop, driver, transports.getFirst());
     }
 
-    private HttpDriver createHttpDriver(NettyEventLoop loop, int instanceIndex) {
+    private HttpDriver createHttpDriver(NettyEventLoop loop, ClusterAccess clientAccess, int instanceIndex) {
         var driver =
-                new HttpDriver(loop, () -> listGatewayUrls(instanceIndex), access.credentials(), null, Duration.ZERO);
+                new HttpDriver(loop, () -> listGatewayUrls(instanceIndex), clientAccess.credentials(), null, Duration.ZERO);
         if (protocol == Protocol.HTTP_REPLICA) {
             driver.setFirstUrlChooser(digest -> {
                 ClusterMap map = observer.getMap();

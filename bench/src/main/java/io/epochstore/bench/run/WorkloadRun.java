@@ -36,6 +36,9 @@ import java.util.stream.Collectors;
 public final class WorkloadRun {
     private static final double LOCAL_START_DELAY_SECONDS = 0.2;
 
+    /** A third of the time after which a client closes an idle connection. */
+    private static final long KEEPALIVE_INTERVAL_NANOS = 20 * RunClock.NANOS_PER_SECOND;
+
     private final Workload workload;
     private final double rateScale;
     private final Generator generator;
@@ -62,6 +65,7 @@ public final class WorkloadRun {
     }
 
     public GeneratorResult runWorkload() throws InterruptedException {
+        openConnections();
         log.accept("preloading %,d blobs".formatted(workload.preloadBlobCount()));
         LoadContext context = LoadContext.create(workload, startMillis, generator.getInstances(), generator.getShare());
         BlobSet blobs = new BlobSet(context);
@@ -70,6 +74,7 @@ public final class WorkloadRun {
             log.accept("waiting for the other generators' preload");
             new PreloadBarrier(context).waitForGenerators(createClock(), -RunClock.toNanos(workload.warmupSeconds()));
         }
+        keepConnectionsOpen();
         long initialBytesMoved = generator.getAdmin().getStatus().bytesMoved();
         Map<String, Long> initialCounters = ClientInstance.sumCounters(generator.getInstances());
 
@@ -105,6 +110,25 @@ public final class WorkloadRun {
                     listCrashedProcesses(maps.getLatestMap()));
             return createResult(
                     countOutcomes(blobCount, lostCount, audit), observations, counters, events.listResults());
+        }
+    }
+
+    private void openConnections() {
+        if (generator.needsOpenConnections()) {
+            long failureCount = generator.openConnections();
+            log.accept("%,d clients have pinged every active node, with %,d failures"
+                    .formatted(generator.getClientCount(), failureCount));
+        }
+    }
+
+    /** Returns at most {@link #KEEPALIVE_INTERVAL_NANOS} before the warm-up. */
+    private void keepConnectionsOpen() throws InterruptedException {
+        RunClock clock = createClock();
+        long lastPingNanos = -RunClock.toNanos(workload.warmupSeconds()) - KEEPALIVE_INTERVAL_NANOS;
+        while (generator.needsOpenConnections() && clock.readNanos() < lastPingNanos) {
+            long pingNanos = Math.min(lastPingNanos, clock.readNanos() + KEEPALIVE_INTERVAL_NANOS);
+            clock.sleepUntil(pingNanos);
+            openConnections();
         }
     }
 
@@ -191,7 +215,7 @@ public final class WorkloadRun {
                 GeneratorResult.FORMAT_VERSION,
                 run,
                 generator.getShare().index(),
-                recorders.size(),
+                generator.getClientCount(),
                 counts,
                 observations,
                 generatorCpuSeconds,

@@ -1,0 +1,51 @@
+package io.epochstore.bench.driver;
+
+import io.epochstore.bench.blob.BlobContent;
+import io.epochstore.core.Digest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Separate clients on one loop. Each operation goes to a random client, so each client has independent arrivals. */
+public final class MultiClientDriver implements BlobDriver {
+    private final List<BlobDriver> clients;
+    private final RandomGenerator random;
+
+    public MultiClientDriver(List<BlobDriver> clients, RandomGenerator random) {
+        this.clients = List.copyOf(clients);
+        this.random = random;
+    }
+
+    @Override
+    public void putBytes(Digest digest, byte[] bytes, Consumer<Reply> handler) {
+        chooseClient().putBytes(digest, bytes, handler);
+    }
+
+    @Override
+    public void putStream(Digest digest, BlobContent content, Consumer<Reply> handler) {
+        chooseClient().putStream(digest, content, handler);
+    }
+
+    @Override
+    public void getBlob(Digest digest, ContentVerifier verifier, Consumer<Reply> handler) {
+        chooseClient().getBlob(digest, verifier, handler);
+    }
+
+    @Override
+    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+        chooseClient().findMissing(digests, handler);
+    }
+
+    @Override
+    public Map<String, Long> getCounters() {
+        Map<String, Long> sums = new TreeMap<>();
+        clients.forEach(client -> client.getCounters().forEach((key, count) -> sums.merge(key, count, Long::sum)));
+        return sums;
+    }
+
+    private BlobDriver chooseClient() {
+        return clients.get(random.nextInt(clients.size()));
+    }
+}
