@@ -98,11 +98,16 @@ public final class BlobSet {
 
     /** Reads every blob, and returns the number that did not come back intact. */
     public long countLostBlobs(ProblemLog problems) {
+        return countLostBlobs(problems, Long.MAX_VALUE);
+    }
+
+    /** As the other method, for the first {@code maxCountPerInstance} blobs of each instance. */
+    public long countLostBlobs(ProblemLog problems, long maxCountPerInstance) {
         AtomicLong lostCount = new AtomicLong();
         ClosedLoop.runInParallel(instances.size(), index -> {
             CheckedClient client = instances.get(index).createCheckedClient(catalog);
             return ClosedLoop.startTasks(
-                    instances.get(index).loop(), streamBlobs(index).iterator(), concurrency, (blob, onDone) -> {
+                    instances.get(index).loop(), streamBlobs(index).limit(maxCountPerInstance).iterator(), concurrency, (blob, onDone) -> {
                         // On a dead cluster each read would take its whole timeout, and the result is already decided.
                         if (lostCount.get() > MAX_RETRIED_FAILURES) {
                             problems.addProblems(

@@ -35,6 +35,7 @@ import java.util.stream.Collectors;
 /** One generator's part of a run: preload, load and events, the wait for 3 copies, and the read-back. */
 public final class WorkloadRun {
     private static final double LOCAL_START_DELAY_SECONDS = 0.2;
+    private static final int PRELOAD_SAMPLE_COUNT = 10_000;
 
     /** A third of the time after which a client closes an idle connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = 20 * RunClock.NANOS_PER_SECOND;
@@ -70,6 +71,12 @@ public final class WorkloadRun {
         LoadContext context = LoadContext.create(workload, startMillis, generator.getInstances(), generator.getShare());
         BlobSet blobs = new BlobSet(context);
         blobs.writePreload();
+        long lostPreloadCount = 0;
+        if (generator.needsOpenConnections()) {
+            // Gives each client a latency estimate and compiles the read path, which the load would otherwise do at full rate.
+            log.accept("reading back a sample of the preload");
+            lostPreloadCount = blobs.countLostBlobs(problems, PRELOAD_SAMPLE_COUNT);
+        }
         if (generator.getShare().count() > 1) {
             log.accept("waiting for the other generators' preload");
             new PreloadBarrier(context).waitForGenerators(createClock(), -RunClock.toNanos(workload.warmupSeconds()));
@@ -96,7 +103,7 @@ public final class WorkloadRun {
 
             long blobCount = blobs.countBlobs();
             log.accept("reading back %,d blobs".formatted(blobCount));
-            long lostCount = blobs.countLostBlobs(problems);
+            long lostCount = Math.max(lostPreloadCount, blobs.countLostBlobs(problems));
             List<Fault> faults = generator.getFaults().listFaults();
             FailurePolicy policy = new FailurePolicy(
                     faults, maps, injector.listLedgerNames(), workload.cluster().ledgerCount());
