@@ -20,6 +20,7 @@ public final class HedgePolicy {
 
     private final EventLoop loop;
     private long meanLatencyNanos;
+    private int sampleCount;
     private long credits = MAX_CREDITS;
     private long creditedUntilNanos;
 
@@ -47,7 +48,9 @@ public final class HedgePolicy {
     /** Records a read, and returns its latency capped so that the late answers of a paused node barely move a mean. */
     long recordLatency(long latencyNanos) {
         long cappedNanos = Math.min(latencyNanos, 2 * getDelayNanos());
-        meanLatencyNanos += (cappedNanos - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
+        // The first reads count in full. Otherwise a new client on a slow network would hedge about its first 100.
+        sampleCount = Math.min(sampleCount + 1, MEAN_SAMPLE_COUNT);
+        meanLatencyNanos += (cappedNanos - meanLatencyNanos) / sampleCount;
         addCredits(1);
         return cappedNanos;
     }
