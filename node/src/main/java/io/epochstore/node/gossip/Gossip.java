@@ -47,6 +47,7 @@ public final class Gossip implements Suspicion {
     private int ownId = NO_NODE_ID;
     private long ownGeneration;
     private int periodsUntilProbe;
+    private int periodsUntilRecheck;
 
     public Gossip(UUID clusterId, String nodeName, EventLoop loop, DatagramTransport transport) {
         this.clusterId = clusterId;
@@ -109,6 +110,10 @@ public final class Gossip implements Suspicion {
                 probeLog.recordPing(prober.probePeer(target), target.getId());
             }
         }
+        if (--periodsUntilRecheck > 0) {
+            return;
+        }
+        periodsUntilRecheck = prober.getDelayMultiplier();
         Peer suspect = peers.selectRecheckTarget();
         if (suspect != null) {
             prober.probePeer(suspect);

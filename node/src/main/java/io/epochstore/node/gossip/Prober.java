@@ -31,6 +31,7 @@ final class Prober {
     private final EventLoop loop;
     private final PeerTable peers;
     private final Link link;
+    private final DelayEstimator delays;
     private final Map<Long, PendingPing> pendingPings = new HashMap<>();
     private long nextSequence;
     private int multiplier = 1;
@@ -39,12 +40,19 @@ final class Prober {
         this.loop = loop;
         this.peers = peers;
         this.link = link;
+        this.delays = new DelayEstimator(loop);
         // An answer to the previous process at this address must not match a ping of this one.
         this.nextSequence = loop.getRandom().nextLong(1L << 40);
     }
 
+    /** Returns the factor for the interval and the timeouts of probes. */
     int getHealthMultiplier() {
-        return multiplier;
+        return Math.max(multiplier, delays.getMultiplier());
+    }
+
+    /** Returns the factor for the interval of rechecks and rumors. */
+    int getDelayMultiplier() {
+        return delays.getMultiplier();
     }
 
     void adjustHealthMultiplier(int delta) {
@@ -55,7 +63,11 @@ final class Prober {
     long probePeer(Peer target) {
         long generation = target.generation;
         PendingPing ping = sendPing(target, () -> adjustHealthMultiplier(-1));
-        ping.scheduleTimeout(DIRECT_TIMEOUT_NANOS * multiplier, () -> {
+        // A resumed suspect answers all of its rechecks late, which says nothing about the other peers.
+        if (!target.isWitnessed) {
+            delays.recordPing(ping.sequence);
+        }
+        ping.scheduleTimeout(DIRECT_TIMEOUT_NANOS * getHealthMultiplier(), () -> {
             if (target.isWitnessed) {
                 pendingPings.remove(ping.sequence);
             } else {
@@ -72,13 +84,14 @@ final class Prober {
         }
         PendingPing ping =
                 sendPing(target, () -> link.sendMessage(requester, new Datagram.Ack(request.sequence()), target));
-        ping.scheduleTimeout(DIRECT_TIMEOUT_NANOS, () -> {
+        ping.scheduleTimeout(DIRECT_TIMEOUT_NANOS * getDelayMultiplier(), () -> {
             pendingPings.remove(ping.sequence);
             link.sendMessage(requester, new Datagram.Nack(request.sequence()), target);
         });
     }
 
     void handleAck(long sequence) {
+        delays.recordAck(sequence);
         PendingPing ping = pendingPings.remove(sequence);
         if (ping != null) {
             ping.timer.cancel();
@@ -97,7 +110,7 @@ final class Prober {
         List<Peer> relays = peers.selectRandomPeers(RELAY_COUNT, target);
         relays.forEach(relay -> link.sendMessage(relay, new Datagram.RelayPing(ping.sequence, target.getId()), target));
         link.sendMessage(target, new Datagram.Ping(ping.sequence, target.getId()), target);
-        long timeoutNanos = INDIRECT_TIMEOUT_NANOS * multiplier;
+        long timeoutNanos = INDIRECT_TIMEOUT_NANOS * getHealthMultiplier();
         long deadlineNanos = loop.readNanos() + timeoutNanos;
         ping.scheduleTimeout(timeoutNanos, () -> {
             pendingPings.remove(ping.sequence);

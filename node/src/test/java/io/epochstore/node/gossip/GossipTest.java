@@ -77,6 +77,23 @@ class GossipTest {
     }
 
     @Test
+    void slowsDownWhileRoundTripsExceedTheTimeouts() {
+        GossipCluster cluster = new GossipCluster(200);
+        cluster.network.setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(100), Duration.ofMillis(500)));
+        cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+        List<Object> datagrams = new ArrayList<>();
+        cluster.network.setMessageFilter((source, target, message) -> !datagrams.add(message));
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(datagrams.size() / 10.0 / 200).isLessThan(10);
+        assertThat(cluster.listReportedIds()).isEmpty();
+
+        cluster.getLoop(0).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.listReportedIds()).containsExactly(0);
+    }
+
+    @Test
     void confirmsOnlyTheNodeThatCannotReceive() {
         GossipCluster cluster = new GossipCluster(20);
         cluster.network.setMessageFilter((source, target, message) -> target.equals(cluster.getEndpoint(0)));
