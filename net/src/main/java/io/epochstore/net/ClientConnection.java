@@ -43,12 +43,6 @@ final class ClientConnection extends FramedConnection {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    /** How long a connection may stay silent after a request has timed out. TCP would wait for minutes. */
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** A TLS handshake may wait in the server's queue, and a new connection would only join its end. */
-    private static final long TLS_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     private static final int READ_AHEAD_BYTES = 4 << 20;
 
     private final NettyTransport transport;
@@ -56,6 +50,7 @@ final class ClientConnection extends FramedConnection {
     private final PendingRequests pendingRequests = new PendingRequests();
     private final Handshake.Hello hello;
     private final ReconnectBackoff backoff;
+    private final SilenceTimeout silenceTimeout;
     private final Runnable loopCloseListener = this::handleLoopClose;
 
     /** One for each older version that this process supports. Empty once the server has selected a version. */
@@ -95,6 +90,7 @@ final class ClientConnection extends FramedConnection {
         this.target = target;
         this.hello = hello;
         backoff = predecessor == null ? new ReconnectBackoff() : predecessor.backoff;
+        silenceTimeout = predecessor == null ? new SilenceTimeout() : predecessor.silenceTimeout;
     }
 
     void connect(@Nullable ClientCredentials credentials) {
@@ -104,7 +100,7 @@ final class ClientConnection extends FramedConnection {
         }
         if (writeHello(ownVersion.maxVersion())) {
             loop.addCloseListener(loopCloseListener);
-            resolveTarget(address -> loop.execute(() -> openSocket(address, credentials)));
+            resolveTarget(address -> loop.execute(() -> scheduleOpen(address, credentials)));
         } else {
             close(ErrorCode.TOO_LARGE, "the token and name exceed %d bytes".formatted(Handshake.MAX_FRAME_BYTES));
         }
@@ -187,8 +183,7 @@ final class ClientConnection extends FramedConnection {
         if (server != null && acceptCheck(server.checkCredentials())) {
             isDraining = server.isOutdated(nowNanos);
         }
-        long silenceTimeoutNanos = isInTlsHandshake() ? TLS_SILENCE_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
-        if (isSilent && nowNanos - firstTimeoutNanos >= silenceTimeoutNanos) {
+        if (isSilent && !isClosed() && silenceTimeout.checkExpiry(firstTimeoutNanos, nowNanos, isInTlsHandshake())) {
             close(ErrorCode.UNREACHABLE, "the connection is silent");
         } else if (pendingRequests.getCount() == 0
                 && (isDraining || nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS)) {
@@ -203,6 +198,7 @@ final class ClientConnection extends FramedConnection {
             closeNanos = loop.readNanos();
             backoffNanos = backoff.drawDelayNanos(loop.getRandom(), isInTlsHandshake());
             loop.removeCloseListener(loopCloseListener);
+            transport.handshakeLimiter.removeConnection(this);
             closeSocket();
             clearFallbackQueues();
             failRequests(pendingRequests.removeAllRequests(), failure);
@@ -328,6 +324,7 @@ final class ClientConnection extends FramedConnection {
         if (expectedClusterId.equals(status.clusterId())) {
             isEstablished = true;
             backoff.reset();
+            transport.handshakeLimiter.removeConnection(this);
             adoptVersion(envelope.version());
         } else {
             close(ErrorCode.WRONG_TARGET, "clusterId=%s, expected %s".formatted(status.clusterId(), expectedClusterId));
@@ -363,6 +360,18 @@ final class ClientConnection extends FramedConnection {
     private void clearFallbackQueues() {
         fallbackQueues.forEach(queue -> queue.frames.clear());
         fallbackQueues.clear();
+    }
+
+    /** Only a server's bulk connections wait for a slot, so heartbeats and clients never do. A server has no token. */
+    private void scheduleOpen(@Nullable InetAddress address, @Nullable ClientCredentials credentials) {
+        if (!isClosed()
+                && hello.lane() == Lane.BULK
+                && credentials != null
+                && credentials.getToken().isEmpty()) {
+            transport.handshakeLimiter.addConnection(this, () -> openSocket(address, credentials));
+        } else {
+            openSocket(address, credentials);
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -32,6 +32,7 @@ public final class NettyTransport implements Transport {
     private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long FULL_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    final HandshakeLimiter handshakeLimiter;
     private final NettyEventLoop loop;
     private final ProcessVersion version;
     private final @Nullable ClientCredentials credentials;
@@ -72,6 +73,7 @@ public final class NettyTransport implements Transport {
         this.version = version;
         this.localAddress = localAddress == null ? null : new InetSocketAddress(localAddress, 0);
         this.loop = loop;
+        handshakeLimiter = new HandshakeLimiter(loop);
         this.clusterId = clusterId;
         this.credentials = credentials;
         nextFullSweepNanos = loop.readNanos();

@@ -107,7 +107,10 @@ public final class BlobSet {
         ClosedLoop.runInParallel(instances.size(), index -> {
             CheckedClient client = instances.get(index).createCheckedClient(catalog);
             return ClosedLoop.startTasks(
-                    instances.get(index).loop(), streamBlobs(index).limit(maxCountPerInstance).iterator(), concurrency, (blob, onDone) -> {
+                    instances.get(index).loop(),
+                    streamBlobs(index).limit(maxCountPerInstance).iterator(),
+                    concurrency,
+                    (blob, onDone) -> {
                         // On a dead cluster each read would take its whole timeout, and the result is already decided.
                         if (lostCount.get() > MAX_RETRIED_FAILURES) {
                             problems.addProblems(

@@ -3,26 +3,26 @@ package io.epochstore.bench.run;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.bench.driver.HttpDriver;
+import io.epochstore.bench.driver.MultiClientDriver;
 import io.epochstore.bench.driver.NativeDriver;
 import io.epochstore.bench.event.FaultLog;
 import io.epochstore.bench.event.LocalFaults;
 import io.epochstore.bench.load.ClientInstance;
+import io.epochstore.bench.load.ClosedLoop;
 import io.epochstore.bench.load.Share;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.rpc.Transport;
-import io.epochstore.net.NettyEventLoop;
-import io.epochstore.bench.driver.MultiClientDriver;
-import io.epochstore.bench.load.ClosedLoop;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.net.NettyEventLoop;
 import java.net.InetAddress;
-import java.util.concurrent.atomic.LongAdder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** The client instances of one generator process, and its view of the cluster. */
@@ -136,8 +136,8 @@ public final class Generator implements AutoCloseable {
     }
 
     private HttpDriver createHttpDriver(NettyEventLoop loop, ClusterAccess clientAccess, int instanceIndex) {
-        var driver =
-                new HttpDriver(loop, () -> listGatewayUrls(instanceIndex), clientAccess.credentials(), null, Duration.ZERO);
+        var driver = new HttpDriver(
+                loop, () -> listGatewayUrls(instanceIndex), clientAccess.credentials(), null, Duration.ZERO);
         if (protocol == Protocol.HTTP_REPLICA) {
             driver.setFirstUrlChooser(digest -> {
                 ClusterMap map = observer.getMap();

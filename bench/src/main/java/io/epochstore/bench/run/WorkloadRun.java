@@ -73,7 +73,8 @@ public final class WorkloadRun {
         blobs.writePreload();
         long lostPreloadCount = 0;
         if (generator.needsOpenConnections()) {
-            // Gives each client a latency estimate and compiles the read path, which the load would otherwise do at full rate.
+            // Gives each client a latency estimate and compiles the read path, which the load would otherwise do at
+            // full rate.
             log.accept("reading back a sample of the preload");
             lostPreloadCount = blobs.countLostBlobs(problems, PRELOAD_SAMPLE_COUNT);
         }

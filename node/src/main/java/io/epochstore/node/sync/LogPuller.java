@@ -40,6 +40,7 @@ final class LogPuller {
     private static final long PULL_SPREAD_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MAX_PEER_BACKOFF_SHIFT = 4;
     private static final int MAX_GAP_BACKOFF_SHIFT = 7;
+    private static final int MAX_NODE_COUNT_FOR_EMPTY_PULLS = 64;
     static final int MAX_CURSORS_PER_PULL = 256;
 
     /** A page that lacks more blobs than this needs one of the {@link BackfillSlots}. */
@@ -160,7 +161,9 @@ final class LogPuller {
         isFollowingMap = true;
         changed.forEach(this::releaseIdleSlot);
         assignSlots();
-        changed.forEach(sync -> sync.listSources().forEach(this::enqueue));
+        changed.stream()
+                .filter(sync -> !canWaitForPoll(map, sync))
+                .forEach(sync -> sync.listSources().forEach(this::enqueue));
         isFollowingMap = false;
         if (!changed.isEmpty()) {
             // This node is a source for itself, behind the same fence as any other.
@@ -169,6 +172,18 @@ final class LogPuller {
                     .awaitWrites(() ->
                             changed.forEach(sync -> recordEvidence(sync, self.id(), self.incarnation(), map.epoch())));
         }
+    }
+
+    /**
+     * Whether the partition is empty and needs no report, as after the first placement. In a large cluster, pulling all of those
+     * at once would open hundreds of connections on every node. An announcement or {@link LogPoller} starts the pull instead.
+     */
+    private boolean canWaitForPoll(ClusterMap map, PartitionSync sync) {
+        return map.nodes().size() > MAX_NODE_COUNT_FOR_EMPTY_PULLS
+                && !sync.isInRound()
+                && !sync.isDeferred()
+                && !sync.isCatchingUp()
+                && context.store().getLogEnd(sync.partition).equals(LogPosition.START);
     }
 
     /** A member that has left counts as a copy until its set settles, so it first fetches any write that it missed. */

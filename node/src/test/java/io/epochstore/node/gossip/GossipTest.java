@@ -79,7 +79,8 @@ class GossipTest {
     @Test
     void slowsDownWhileRoundTripsExceedTheTimeouts() {
         GossipCluster cluster = new GossipCluster(200);
-        cluster.network.setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(100), Duration.ofMillis(500)));
+        cluster.network.setConditions(
+                NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(100), Duration.ofMillis(500)));
         cluster.scheduler.runFor(Duration.ofSeconds(60));
 
         List<Object> datagrams = new ArrayList<>();

@@ -46,9 +46,11 @@ class BenchCommandTest {
 
     @Test
     void runsSeparateClientsWithTls(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("workload.json"), WORKLOAD.replace("\"warmup_s\"", "\"clients\": 25, \"warmup_s\""));
+        Path file = Files.writeString(
+                directory.resolve("workload.json"), WORKLOAD.replace("\"warmup_s\"", "\"clients\": 25, \"warmup_s\""));
 
-        CommandResult result = Commands.runCli("bench", file, "--dir", directory, "--instances", 2, "--separate-clients", "--tls", "--json");
+        CommandResult result = Commands.runCli(
+                "bench", file, "--dir", directory, "--instances", 2, "--separate-clients", "--tls", "--json");
 
         JsonNode report = result.parseJson();
         assertThat(report.path("correct").asBoolean()).as(result.stdout()).isTrue();
