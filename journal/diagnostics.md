@@ -34,6 +34,10 @@ No other node was named, and the check cleared within 5 s. The fourth and sixth 
 With 240 nodes in 20 JVMs, one of them paused for 400 ms of every 500, exactly its 12 nodes were named, after 6.8 s in both runs. 1,000 nodes and
 slow disks have run on modelled reports only (`DiagnosticsReportTest`).
 
+With 3 nodes, gossip's fixed period of 200 ms failed: an observer met the same phase of the pause each time. A cycle of 100 ms was first named after
+21 s, and one of 200 ms in only 68 of 121 polls. With a random period of 150 to 250 ms, both were named within 8 s, and then in every poll.
+The runs above predate that change.
+
 ## Load
 
 | Option | Verdict |

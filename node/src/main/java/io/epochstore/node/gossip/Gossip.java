@@ -63,8 +63,7 @@ public final class Gossip implements Suspicion {
     public void start(BooleanSupplier isDiskHealthy) {
         this.isDiskHealthy = isDiskHealthy;
         transport.setReceiver(this::receiveDatagram);
-        loop.schedule(
-                loop.getRandom().nextLong(PERIOD_NANOS), () -> loop.scheduleRepeating(PERIOD_NANOS, this::runPeriod));
+        loop.schedule(loop.getRandom().nextLong(PERIOD_NANOS), this::runPeriod);
     }
 
     /** Takes the members from {@code map}. The node is silent until a map lists it. */
@@ -103,6 +102,8 @@ public final class Gossip implements Suspicion {
     }
 
     private void runPeriod() {
+        // With a fixed period, every probe could meet the same phase of a peer's periodic pause, such as a CPU quota's.
+        loop.schedule(loop.getRandom().nextLong(PERIOD_NANOS * 3 / 4, PERIOD_NANOS * 5 / 4), this::runPeriod);
         if (--periodsUntilProbe <= 0) {
             periodsUntilProbe = prober.getHealthMultiplier();
             Peer target = peers.selectProbeTarget();
