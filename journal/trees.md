@@ -23,7 +23,8 @@ All figures are from the mixed sizes of `bin/bench-tree`, on 6 local nodes, and 
 Elapsed times are therefore noisy, and CPU time says more.
 
 The client must hash 1 GiB, which takes 0.9 s of CPU in the intrinsic. A put also makes the nodes write 3 GiB; `dd` with `fsync` needed 4.6 s
-for that on the one shared disk, so the disk sets the limit of a put there. With the nodes on tmpfs a put took 3.5 to 4.8 s.
+for that on the one shared disk. With the nodes on tmpfs a put took 3.5 to 4.8 s. In the end, three rounds on the disk took 4.0, 4.7 and 4.8 s
+for the put, and 2.7, 2.3 and 2.8 s for the get; the client used 13 to 14 s of CPU for each.
 
 `perf` showed the optimizing compiler at 14 s of a get's 30 s of CPU, and spinning on the directories' locks at 3 s. Three alternating gets:
 
