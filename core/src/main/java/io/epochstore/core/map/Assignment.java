@@ -66,6 +66,11 @@ public record Assignment(
         return previous.isEmpty();
     }
 
+    /** Whether {@code node} was a member of a previous set, and has had an empty data directory since. */
+    public boolean hasSetLostBy(NodeInfo node) {
+        return previous.stream().anyMatch(set -> set.contains(node.id()) && node.isReformattedSince(set));
+    }
+
     /** Whether the current set or a previous set contains the node. */
     public boolean isAssignedTo(int nodeId) {
         if (current.contains(nodeId)) {

@@ -227,6 +227,10 @@ public final class Layout {
         return substituteCounts[nodeId];
     }
 
+    int getIncomingCount(int nodeId) {
+        return incomingCounts[nodeId];
+    }
+
     boolean hasWaveCapacity(int nodeId) {
         return incomingCounts[nodeId] < maxIncomingCount;
     }

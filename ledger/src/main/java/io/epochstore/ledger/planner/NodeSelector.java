@@ -3,6 +3,7 @@ package io.epochstore.ledger.planner;
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,10 +27,16 @@ final class NodeSelector {
 
     /** Returns a node with space for the partition, or {@code NO_NODE}. */
     int selectHome(int partition, int slot) {
+        return selectLeastBusyHome(partition, slot, _ -> 0);
+    }
+
+    /** As {@link #selectHome}, but {@code fetchCount} goes before the load, whose relative value is about 1. */
+    int selectLeastBusyHome(int partition, int slot, IntUnaryOperator fetchCount) {
         return selectNode(
                 layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 0)),
                 layout.getFutureHomeId(partition, Layout.getOtherSlot(slot, 1)),
                 false,
+                fetchCount,
                 id -> layout.canReceive(partition, id));
     }
 
@@ -59,12 +66,13 @@ final class NodeSelector {
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 0)),
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 1)),
                 true,
+                _ -> 0,
                 id -> layout.hasSpace(id, 0) && !layout.isUsed(partition, id));
     }
 
     /** Chooses a home for an empty partition whose other homes, so far, are the two peers. */
     int selectFirstHome(int peerId0, int peerId1) {
-        return selectNode(peerId0, peerId1, false, id -> id != peerId0 && id != peerId1);
+        return selectNode(peerId0, peerId1, false, _ -> 0, id -> id != peerId0 && id != peerId1);
     }
 
     private int getLiveMemberId(int partition, int slot) {
@@ -72,7 +80,7 @@ final class NodeSelector {
         return layout.isLive(memberId) ? memberId : NO_NODE;
     }
 
-    private int selectNode(int peerId0, int peerId1, boolean countsSubstitutes, IntPredicate isEligible) {
+    private int selectNode(int peerId0, int peerId1, boolean countsSubstitutes, IntUnaryOperator fetchCount, IntPredicate isEligible) {
         int bestIndex = -1;
         int bestPenalty = Integer.MAX_VALUE;
         double bestLoad = Double.POSITIVE_INFINITY;
@@ -83,7 +91,7 @@ final class NodeSelector {
                 continue;
             }
             int count = layout.getHomeCount(nodeId) + (countsSubstitutes ? layout.getSubstituteCount(nodeId) : 0);
-            double load = (count + jitters[index]) / layout.getTargetLoad(nodeId);
+            double load = (count + jitters[index]) / layout.getTargetLoad(nodeId) + fetchCount.applyAsInt(nodeId);
             if ((penalty < bestPenalty || load < bestLoad) && isEligible.test(nodeId)) {
                 bestIndex = index;
                 bestPenalty = penalty;

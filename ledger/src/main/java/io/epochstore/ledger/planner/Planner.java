@@ -51,6 +51,7 @@ public final class Planner {
             substitution.planPartition(partition);
         }
         boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();
+        hasRelocations |= new RefillSpread(layout, selector, plan).planMoves();
         new FullNodeRelief(layout, selector, plan).planMoves();
         new DrainRedirection(layout, plan).planMoves(random);
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.

@@ -49,11 +49,23 @@ final class Relocation {
             return;
         }
         hasRelocations = true;
-        if (layout.isAvailable(originId)) {
+        if (isRepairingForOrigin(partition, slot, originId)) {
+            // Unlike a postponed move, this leaves the partition free for the moves that its settling may need.
+            layout.setHome(partition, slot, originId);
+        } else if (layout.isAvailable(originId)) {
             plan.addMoveInWave(Move.Kind.RESTORE, partition, slot, originId);
         } else {
             plan.postponeMove(Move.Kind.RESTORE, partition, slot, originId);
         }
+    }
+
+    /** Whether the slot's home is still restoring the third copy that the origin lost with its disk. */
+    private boolean isRepairingForOrigin(int partition, int slot, int originId) {
+        int homeId = layout.getHomeId(partition, slot);
+        return homeId == layout.getMemberId(partition, slot)
+                && layout.isAvailable(homeId)
+                && layout.getAssignment(partition)
+                        .hasSetLostBy(layout.getState().map().getNode(originId));
     }
 
     private void evacuateSlot(Vacancy vacancy) {

@@ -15,7 +15,7 @@ public record Move(Kind kind, int partition, long startEpoch, int slot, int node
         BACKFILL,
         /** The slot's home replaces its substitute. */
         RETURN,
-        /** The node replaces a home that is draining or lost, which becomes the slot's origin. */
+        /** The node replaces a home that is draining, lost or on an empty disk, which becomes the slot's origin. */
         EVACUATE,
         /** The slot's origin becomes its home again. */
         RESTORE,

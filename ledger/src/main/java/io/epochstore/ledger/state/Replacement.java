@@ -143,10 +143,15 @@ final class Replacement {
             case BACKFILL -> isMember && assignment.isDeferred(nodeId);
             case SUBSTITUTE -> canBeNewHolder && !isMember;
             case RETURN -> canTakeSlot && !isMember && nodeId == homeId;
-            case EVACUATE -> canBeNewHolder && !draft.getBase().canBeHome(draft.getNode(homeId));
+            case EVACUATE -> canBeNewHolder && needsEvacuation(draft, assignment, draft.getNode(homeId));
             case RESTORE -> canBeNewHolder && record.originIds().get(slot) == nodeId;
             case REBALANCE -> canBeNewHolder && draft.getNode(homeId).state() == NodeState.ACTIVE;
         };
+    }
+
+    private static boolean needsEvacuation(Draft draft, Assignment assignment, NodeInfo home) {
+        return !draft.getBase().canBeHome(home)
+                || (!draft.isVersion1() && assignment.hasSetLostBy(home) && !assignment.isFullHolder(home.id()));
     }
 
     private static boolean canJoinSet(Draft draft, int nodeId) {

@@ -1,5 +1,11 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import java.util.concurrent.TimeUnit;
+
+
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
@@ -29,15 +35,19 @@ import org.jspecify.annotations.Nullable;
 final class BlobFetcher {
     private static final int MAX_BATCH_BLOBS = 256;
     private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** What transfers report to. */
     interface Observer {
+        void recordRequest(BlobSource source);
+
         void recordStoredBytes(long byteCount);
 
         void recordSourceFailure(BlobSource source);
     }
 
     private final NodeContext context;
+    private final RepairThrottle throttle;
     private final TransferScheduler scheduler;
     private final Predicate<Digest> isReceiving;
     private final Map<Digest, Job> jobsByDigest = new HashMap<>();
@@ -53,6 +63,7 @@ final class BlobFetcher {
             UnavailableBlobs unavailableBlobs,
             Predicate<Digest> isReceiving) {
         this.context = context;
+        this.throttle = throttle;
         this.verifier = verifier;
         this.unavailableBlobs = unavailableBlobs;
         this.scheduler = new TransferScheduler(context.loop(), throttle, this::computeRank);
@@ -129,6 +140,17 @@ final class BlobFetcher {
         countdown.decrement();
     }
 
+    /** The ping takes the lane of small messages, and so waits in the network's queues as a client's request does. */
+    private void measureRoundTrip(BlobSource source) {
+        long startNanos = context.loop().readNanos();
+        context.transport()
+                .sendRequest(source.endpoint(), Lane.INTERACTIVE, new Request.Ping(), PING_TIMEOUT_NANOS, response -> {
+                    if (response instanceof Response.Pong) {
+                        throttle.recordRoundTrip(source.nodeId(), context.loop().readNanos() - startNanos);
+                    }
+                });
+    }
+
     private int computeRank(int partition) {
         ClusterMap map = context.view().getMap();
         return SyncRank.computeRank(map, map.getAssignment(partition));
@@ -169,6 +191,13 @@ final class BlobFetcher {
             entries.add(entry);
             byteCount += entry.size();
             jobsByDigest.put(entry.digest(), this);
+        }
+
+        @Override
+        public void recordRequest(BlobSource source) {
+            if (isRepair && throttle.startNetworkSample()) {
+                measureRoundTrip(source);
+            }
         }
 
         @Override

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * Paces the bytes that this node fetches or verifies. The budget is the ceiling, and the rate of a node without clients.
  * With clients, the rate grows while it is the limit, and halves while requests take longer than {@code
  * repair_latency_target} or the event loop runs late. Its floor rises as long as a backlog lasts, so that repair starts
- * slowly and yet ends under any load. Only a saturated disk lowers the floor. See {@code journal/repair-pacing.md}.
+ * slowly and yet ends under any load. Only a saturated disk or network lowers the floor. See {@code journal/repair-pacing.md}.
  */
 final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,7 +25,11 @@ final class RepairThrottle {
     private static final int LATENCY_TARGET_PER_LOOP_DELAY = 8;
     private static final int REQUESTS_PER_TOLERATED_SLOW_REQUEST = 200;
 
+    private static final int LATENCY_TARGET_PER_NETWORK_QUEUE = 2;
+    private static final long NETWORK_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final EventLoop loop;
+    private final NetworkBackoff networkBackoff = new NetworkBackoff();
     private final DiskBackoff diskBackoff = new DiskBackoff();
     private final double minFloorBytesPerSecond;
     private final double maxFloorBytesPerSecond;
@@ -41,6 +45,7 @@ final class RepairThrottle {
 
     private long lastUpdateNanos;
     private long windowStartNanos;
+    private long lastNetworkSampleNanos;
     private int requestCount;
     private int slowRequestCount;
     private long maxLoopDelayNanos;
@@ -59,6 +64,7 @@ final class RepairThrottle {
         this.rateBytesPerSecond = minFloorBytesPerSecond;
         this.lastUpdateNanos = loop.readNanos();
         this.windowStartNanos = lastUpdateNanos;
+        this.lastNetworkSampleNanos = lastUpdateNanos;
         view.addListener(map -> {
             latencyTargetNanos = map.settings().getValue(Setting.REPAIR_LATENCY_TARGET);
             long nodeRate = map.settings().getValue(Setting.REPAIR_NODE_RATE);
@@ -118,6 +124,23 @@ final class RepairThrottle {
         return 0;
     }
 
+    /** Returns whether the caller should now measure a round trip to a source, for {@link #recordRoundTrip}. */
+    boolean startNetworkSample() {
+        boolean isDue = hasClients && loop.readNanos() - lastNetworkSampleNanos >= NETWORK_SAMPLE_INTERVAL_NANOS;
+        lastNetworkSampleNanos = isDue ? loop.readNanos() : lastNetworkSampleNanos;
+        return isDue;
+    }
+
+    void recordRoundTrip(int sourceId, long roundTripNanos) {
+        networkBackoff.recordRoundTrip(
+                sourceId, roundTripNanos, loop.readNanos(), latencyTargetNanos / LATENCY_TARGET_PER_NETWORK_QUEUE);
+    }
+
+    /** Records that a transfer of {@code byteCount} has ended. */
+    void recordDelivery(long byteCount) {
+        networkBackoff.recordDelivery(byteCount);
+    }
+
     /** Records how late the loop ran a timer. Requests wait as long, before their service time starts. */
     void recordLoopDelay(long delayNanos) {
         maxLoopDelayNanos = Math.max(maxLoopDelayNanos, delayNanos);
@@ -139,8 +162,9 @@ final class RepairThrottle {
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
         double minRate = floorBytesPerSecond * diskBackoff.updateShare(elapsedWindows, latencyTargetNanos);
-        rateBytesPerSecond =
-                Math.min(Math.max(nextRate, Math.max(minRate, minFloorBytesPerSecond)), (double) budgetBytesPerSecond);
+        double networkCeiling = networkBackoff.updateCeiling(nowNanos, elapsedWindows, nowNanos - windowStartNanos);
+        double adaptedRate = Math.min(Math.max(nextRate, minRate), networkCeiling);
+        rateBytesPerSecond = Math.min(Math.max(adaptedRate, minFloorBytesPerSecond), (double) budgetBytesPerSecond);
         hasClients = requestCount >= elapsedWindows;
         windowStartNanos = nowNanos;
         requestCount = 0;

@@ -23,6 +23,7 @@ record TransferRoute(
     }
 
     void sendRequest(Request request, Consumer<Response> handler) {
+        observer.recordRequest(source);
         context.transport().sendRequest(source.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
             if (response instanceof Response.Failure failure && failure.code() != ErrorCode.DAMAGED_COPY) {
                 observer.recordSourceFailure(source);

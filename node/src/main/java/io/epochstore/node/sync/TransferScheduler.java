@@ -73,6 +73,7 @@ final class TransferScheduler {
             activeCount++;
             entry.transfer.start(() -> {
                 activeCount--;
+                throttle.recordDelivery(entry.byteCount);
                 scheduleDispatch(0);
             });
         }

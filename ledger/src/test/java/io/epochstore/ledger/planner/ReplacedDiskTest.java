@@ -1,0 +1,101 @@
+package io.epochstore.ledger.planner;
+
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.List;
+import io.epochstore.core.map.NodeHealth;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+
+import io.epochstore.ledger.LedgerFixture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node that returns with an empty disk. The time of a repair is that of the node with the most to fetch. */
+class ReplacedDiskTest {
+    private static final String VICTIM = "node-1";
+
+    @ParameterizedTest(name = "nodeCount={0}, rackCount={1}")
+    @CsvSource({"6, 3", "12, 3", "12, 6", "48, 8"})
+    void thirdCopiesTakeNoLongerThanAfterADeathAndTheSlotsReturn(int nodeCount, int rackCount) {
+        LedgerFixture dead = createCluster(nodeCount, rackCount);
+        dead.setHealth(NodeHealth.DOWN, VICTIM);
+        dead.setHealth(NodeHealth.FAILED, VICTIM);
+        applyPlans(dead);
+        LedgerFixture fixture = createCluster(nodeCount, rackCount);
+        List<List<Integer>> oldMembers = fixture.listMembers();
+
+        fixture.restartNode(VICTIM, fixture.createId());
+        applyPlans(fixture);
+
+        assertThat(countMaxFetches(fixture)).isLessThanOrEqualTo(countMaxFetches(dead));
+        fixture.syncNodes();
+        assertThat(fixture.getMinLiveCopies()).isEqualTo(3);
+        fixture.runUntilIdle();
+        assertThat(fixture.listMembers()).isEqualTo(oldMembers);
+        assertThat(fixture.isSettled()).isTrue();
+    }
+
+    @ParameterizedTest(name = "nodeCount={0}, partitionBytes={1}")
+    @CsvSource({"12, 1000000", "3, 1000000000"})
+    void refillsInPlaceIfItIsSmallOrNoOtherNodeCanHelp(int nodeCount, long partitionBytes) {
+        LedgerFixture fixture = createCluster(nodeCount, 3);
+        fixture.partitionBytes = partitionBytes;
+
+        fixture.restartNode(VICTIM, fixture.createId());
+
+        assertThat(fixture.applyPlan()).isEmpty();
+    }
+
+    @Test
+    void twoEmptyDisksDoNotFillEachOther() {
+        LedgerFixture fixture = createCluster(24, 3);
+        int oldLoad = fixture.getLoad(VICTIM);
+
+        fixture.restartNode(VICTIM, fixture.createId());
+        applyPlans(fixture);
+        fixture.restartNode("node-4", fixture.createId());
+        applyPlans(fixture);
+
+        // The 8 nodes of the rack share both refills.
+        assertThat(countMaxFetches(fixture)).isLessThanOrEqualTo(2 * oldLoad / 8 + 1);
+    }
+
+    @Test
+    void convergesIfAHelpingNodeDies() {
+        LedgerFixture fixture = createCluster(12, 3);
+        fixture.restartNode(VICTIM, fixture.createId());
+        applyPlans(fixture);
+
+        fixture.deadNames.add("node-4");
+        fixture.setHealth(NodeHealth.DOWN, "node-4");
+        fixture.setHealth(NodeHealth.FAILED, "node-4");
+        fixture.runUntilIdle();
+
+        assertThat(fixture.isSettled()).isTrue();
+        assertThat(fixture.getMinLiveCopies()).isEqualTo(3);
+    }
+
+    private static LedgerFixture createCluster(int nodeCount, int rackCount) {
+        LedgerFixture fixture = LedgerFixture.createCluster(nodeCount, rackCount);
+        fixture.partitionBytes = 1L << 30;
+        return fixture;
+    }
+
+    private static void applyPlans(LedgerFixture fixture) {
+        for (int round = 0; round < 10; round++) {
+            fixture.applyPlan();
+        }
+        assertThat(fixture.applyPlan()).as("the moves of a plan while no copy completes").isEmpty();
+    }
+
+    private static long countMaxFetches(LedgerFixture fixture) {
+        return Collections.max(fixture.getMap().assignments().stream()
+                .flatMap(assignment ->
+                        assignment.current().listNodeIds().stream().filter(id -> !assignment.isFullHolder(id)))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values());
+    }
+}
