@@ -80,7 +80,8 @@ final class NodeSelector {
         return layout.isLive(memberId) ? memberId : NO_NODE;
     }
 
-    private int selectNode(int peerId0, int peerId1, boolean countsSubstitutes, IntUnaryOperator fetchCount, IntPredicate isEligible) {
+    private int selectNode(
+            int peerId0, int peerId1, boolean countsSubstitutes, IntUnaryOperator fetchCount, IntPredicate isEligible) {
         int bestIndex = -1;
         int bestPenalty = Integer.MAX_VALUE;
         double bestLoad = Double.POSITIVE_INFINITY;

@@ -1,17 +1,16 @@
 package io.epochstore.ledger.planner;
 
-import java.util.ArrayList;
+import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
+
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.ledger.state.Move;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import io.epochstore.ledger.state.Move;
-import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.settings.Setting;
 import java.util.TreeMap;
-
-
-import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
 /**
  * Repairs the partitions of a node that has returned with an empty disk as fast as those of a dead node. Alone, the node would
@@ -45,7 +44,9 @@ final class RefillSpread {
             for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
                 int nodeId = layout.getMemberId(partition, slot);
                 if (isRefilling(partition, slot, nodeId)) {
-                    refillsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(describeRefill(partition, slot, nodeId));
+                    refillsByNodeId
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(describeRefill(partition, slot, nodeId));
                     pendingCounts[nodeId]++;
                 }
             }

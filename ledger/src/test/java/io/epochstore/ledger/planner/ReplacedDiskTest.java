@@ -1,15 +1,14 @@
 package io.epochstore.ledger.planner;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.List;
-import io.epochstore.core.map.NodeHealth;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.ledger.LedgerFixture;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -88,7 +87,9 @@ class ReplacedDiskTest {
         for (int round = 0; round < 10; round++) {
             fixture.applyPlan();
         }
-        assertThat(fixture.applyPlan()).as("the moves of a plan while no copy completes").isEmpty();
+        assertThat(fixture.applyPlan())
+                .as("the moves of a plan while no copy completes")
+                .isEmpty();
     }
 
     private static long countMaxFetches(LedgerFixture fixture) {

@@ -119,7 +119,7 @@ public final class Caller {
         return switch (request) {
             case LedgerRequest.Register register ->
                 register.profile().endpoint().name();
-            case LedgerRequest.ProbeMajority probe -> nodeNames.apply(probe.nodeId());
+            case LedgerRequest.ProbeMajority probe when probe.nodeId() != 0 -> nodeNames.apply(probe.nodeId());
             case LedgerRequest.Heartbeat heartbeat -> nodeNames.apply(heartbeat.nodeId());
             case LedgerRequest.ReportDiagnostics report -> nodeNames.apply(report.nodeId());
             case SyncRequest.PullLogs pull -> nodeNames.apply(pull.pullerId());

@@ -1,17 +1,14 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.message.Request;
-import io.epochstore.core.message.Response;
-import java.util.concurrent.TimeUnit;
-
-
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.WriteResult;
 import io.epochstore.store.index.CopyState;
@@ -23,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

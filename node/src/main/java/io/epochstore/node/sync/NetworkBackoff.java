@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-
 /**
  * The rate that the network leaves to a {@link RepairThrottle}. Service times do not show a full link, but the round trips to the
  * sources do, before any packet is lost. While they show a queue, the ceiling is below what arrives: that drains a queue of
@@ -44,9 +43,11 @@ final class NetworkBackoff {
     /** Evaluates the samples since the last call, {@code elapsedWindows} ago, and returns the ceiling in bytes per second. */
     double updateCeiling(long nowNanos, long elapsedWindows, long elapsedNanos) {
         // One window may hold only a few chunks.
-        deliveredBytesPerSecond += (1e9 * (double) deliveredBytes / (double) elapsedNanos - deliveredBytesPerSecond) / 2;
+        deliveredBytesPerSecond +=
+                (1e9 * (double) deliveredBytes / (double) elapsedNanos - deliveredBytesPerSecond) / 2;
         if (2 * delayedCount > sampleCount) {
-            ceilingBytesPerSecond = Math.max(1, Math.min(ceilingBytesPerSecond, DELIVERED_SHARE * deliveredBytesPerSecond));
+            ceilingBytesPerSecond =
+                    Math.max(1, Math.min(ceilingBytesPerSecond, DELIVERED_SHARE * deliveredBytesPerSecond));
         } else {
             ceilingBytesPerSecond = Math.max(ceilingBytesPerSecond, DELIVERED_SHARE * deliveredBytesPerSecond)
                     * Math.pow(GROWTH_PER_WINDOW, (double) elapsedWindows);

@@ -1,16 +1,15 @@
 package io.epochstore.node.sync;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.time.Duration;
-import io.epochstore.core.runtime.EventLoop;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.epochstore.node.membership.LocalView;
-import io.epochstore.testkit.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.membership.LocalView;
+import io.epochstore.testkit.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,16 +1,14 @@
 package io.epochstore.acceptance.fault;
 
-import io.epochstore.acceptance.fixture.ClusterFixture;
-import io.epochstore.core.map.ClusterMap;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.epochstore.acceptance.fixture.LoadedCluster;
-import org.junit.jupiter.api.Test;
-
-
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 
+import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.LoadedCluster;
 import io.epochstore.admin.api.HistoryEntry;
+import io.epochstore.core.map.ClusterMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A node returns with an empty disk. The tiny waves make its share count as large. */
@@ -25,7 +23,11 @@ class ReplacedDiskTest {
         LoadedCluster cluster = LoadedCluster.start(
                 fixture,
                 LoadedCluster.createOptions().setNodeCount(6).setRackCount(6).putSetting("wave_size", "64"));
-        cluster.admin().waitUntil("the usage reports", TIMEOUT, () -> cluster.admin().getStatus().blobCount() >= 256);
+        cluster.admin()
+                .waitUntil(
+                        "the usage reports",
+                        TIMEOUT,
+                        () -> cluster.admin().getStatus().blobCount() >= 256);
         ClusterMap oldMap = cluster.observer().getCurrentMap();
 
         cluster.processes().wipeProcess(NODE_NAME);
