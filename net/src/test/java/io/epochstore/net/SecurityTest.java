@@ -255,6 +255,7 @@ class SecurityTest {
         var statistics = new NodeStatistics(0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0);
         for (Request request : List.of(
                 new LedgerRequest.Register(CLUSTER_ID, profile, CLUSTER_ID, CLUSTER_ID, 0),
+                new LedgerRequest.ProbeMajority(2),
                 new LedgerRequest.Heartbeat(
                         2,
                         1,

@@ -36,11 +36,11 @@ class SharedLinkTest {
             throttle.recordClientLatency(0);
         });
         IntStream.range(0, 32).forEach(_ -> submitFetch());
-        simulation.runFor(Duration.ofSeconds(60));
+        simulation.runFor(Duration.ofMinutes(1));
         clientDelaysNanos.clear();
         fetchedBytes = 0;
 
-        simulation.runFor(Duration.ofSeconds(120));
+        simulation.runFor(Duration.ofMinutes(2));
 
         double spareBytes = (1 - clientShare) * linkBytesPerNano * 120e9;
         Collections.sort(clientDelaysNanos);
