@@ -1,5 +1,6 @@
 package io.epochstore.grpc;
 
+import io.epochstore.core.admission.MemoryBudget;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
@@ -29,11 +30,13 @@ final class GrpcTransport {
     }
 
     private final HandoffServerChannel listener = new HandoffServerChannel();
+    private final MemoryBudget budget;
     private final CallDispatcher dispatcher;
     private final Server server;
 
     /** Starts the server. Waits for the loop, so it must not be called on it. */
     GrpcTransport(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes) {
+        budget = config.budget();
         dispatcher = new CallDispatcher(config, routes);
         server = NettyServerBuilder.forAddress(HandoffServerChannel.ADDRESS)
                 .channelFactory(() -> listener)
@@ -69,6 +72,7 @@ final class GrpcTransport {
     /** See {@link HandoffServerChannel#acceptConnection}. */
     void acceptConnection(Channel channel, Runnable onAccepted) {
         dispatcher.addConnection(channel);
+        channel.pipeline().addLast(new BlockedOutputGuard(budget));
         listener.acceptConnection(channel, onAccepted);
     }
 
