@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-grpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
       <artifactId>epochstore-common</artifactId>
       <version>${project.version}</version>
     </dependency>

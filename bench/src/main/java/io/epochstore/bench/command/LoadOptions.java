@@ -15,9 +15,9 @@ public final class LoadOptions {
 
     @Option(
             names = "--protocol",
-            paramLabel = "native|forwarding|http|http-replica",
+            paramLabel = "native|forwarding|http|http-replica|grpc|grpc-stream",
             description =
-                    "The Java client, the same with write forwarding, or the HTTP API at any node or at a replica (default: native).")
+                    "The Java client, the same with write forwarding, the HTTP API at any node or at a replica, or gRPC with or without batches (default: native).")
     private String protocol = "native";
 
     @Option(
@@ -57,13 +57,14 @@ public final class LoadOptions {
                 .filter(candidate -> candidate.getKey().equalsIgnoreCase(protocol))
                 .findFirst()
                 .orElseThrow(() -> new BenchException(
-                        "--protocol is '%s', expected native, forwarding, http or http-replica", protocol));
+                        "--protocol is '%s', expected native, forwarding, http, http-replica, grpc or grpc-stream",
+                        protocol));
     }
 
     /** Chooses fewer instances for a rate that does not need all, since each sends its own packets to every node. */
     public int chooseInstanceCount(int cpuCount, int clientCount, double peakOpsPerSecond) {
         int maxCount = chooseInstanceCount(cpuCount, clientCount);
-        if (instanceCount != null || getProtocol().isHttp()) {
+        if (instanceCount != null || getProtocol().usesGateway()) {
             return maxCount;
         }
         int neededCount = (int) Math.ceil(peakOpsPerSecond / OPS_PER_SECOND_PER_INSTANCE);

@@ -81,7 +81,8 @@ public final class OverloadCommand extends SupervisedCommand {
                 .map(name -> LoadOptions.parseConstant("scenario", name, Scenario.values()))
                 .toList();
         List<Protocol> protocols = protocolNames.stream()
-                .map(name -> LoadOptions.parseConstant("protocol", name, Protocol.values()))
+                .map(name -> LoadOptions.parseConstant(
+                        "protocol", name, new Protocol[] {Protocol.NATIVE, Protocol.FORWARDING, Protocol.HTTP}))
                 .toList();
         LoadOptions.checkRange("--runs", runCount, 1, 1000);
         servers.limitCpusByDefault(MAX_DEFAULT_SERVER_CPU_COUNT);

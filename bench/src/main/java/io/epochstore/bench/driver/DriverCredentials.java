@@ -32,6 +32,10 @@ public final class DriverCredentials {
         return clientCredentials;
     }
 
+    Path getCaFile() {
+        return caFile;
+    }
+
     String getAuthorizationHeader() {
         return authorizationHeader;
     }

@@ -2,6 +2,7 @@ package io.epochstore.bench.run;
 
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.driver.BlobDriver;
+import io.epochstore.bench.driver.GrpcDriver;
 import io.epochstore.bench.driver.HttpDriver;
 import io.epochstore.bench.driver.MultiClientDriver;
 import io.epochstore.bench.driver.NativeDriver;
@@ -38,6 +39,7 @@ public final class Generator implements AutoCloseable {
     private final FaultLog faults = new FaultLog();
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final List<ConnectionOpener> connectionOpeners = new ArrayList<>();
+    private final List<GrpcDriver> grpcDrivers = new ArrayList<>();
     private final List<ClientInstance> instances;
 
     public Generator(ClusterAccess access, Protocol protocol, Share share, int instanceCount) {
@@ -104,6 +106,7 @@ public final class Generator implements AutoCloseable {
 
     @Override
     public void close() {
+        grpcDrivers.forEach(GrpcDriver::close);
         loops.forEach(NettyEventLoop::close);
         observer.close();
     }
@@ -120,19 +123,22 @@ public final class Generator implements AutoCloseable {
             ClusterAccess clientAccess = hasSharedLoops ? access.withSeparateTlsSessions() : access;
             transports.add(clientAccess.createTransport(loop, localAddress));
             drivers.add(
-                    protocol.isHttp()
-                            ? createHttpDriver(loop, clientAccess, index)
-                            : new NativeDriver(
-                                    loop,
-                                    transports.getLast(),
-                                    new ClientConfig(access.seeds())
-                                            .withWriteForwarding(protocol == Protocol.FORWARDING)));
+switch (protocol) {
+case NATIVE, FORWARDING -> new NativeDriver(loop, transports.getLast(), new ClientConfig(access.seeds()).withWriteForwarding(protocol == Protocol.FORWARDING));
+case HTTP, HTTP_REPLICA -> createHttpDriver(loop, clientAccess, index);
+case GRPC, GRPC_STREAM -> createGrpcDriver(loop, index);
+});
         }
-        if (hasSharedLoops && !protocol.isHttp()) {
+        if (hasSharedLoops && !protocol.usesGateway()) {
             connectionOpeners.add(new ConnectionOpener(loop, transports));
         }
         BlobDriver driver = drivers.size() == 1 ? drivers.getFirst() : new MultiClientDriver(drivers, loop.getRandom());
         return new ClientInstance(index, loop, driver, transports.getFirst());
+    }
+
+    private GrpcDriver createGrpcDriver(NettyEventLoop loop, int instanceIndex) {
+        grpcDrivers.add(new GrpcDriver(loop, () -> listGatewayUrls(instanceIndex), access.credentials(), protocol == Protocol.GRPC));
+        return grpcDrivers.getLast();
     }
 
     private HttpDriver createHttpDriver(NettyEventLoop loop, ClusterAccess clientAccess, int instanceIndex) {

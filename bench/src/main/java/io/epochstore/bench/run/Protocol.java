@@ -9,10 +9,14 @@ public enum Protocol {
     FORWARDING,
     HTTP,
     /** HTTP, with each blob's first attempt at one of its replicas, as after a redirect or a direct Git LFS batch. */
-    HTTP_REPLICA;
+    HTTP_REPLICA,
+    /** gRPC, with blobs of up to 64 KiB in batches. */
+    GRPC,
+    /** gRPC, with a ByteStream call for each blob, as Bazel makes. */
+    GRPC_STREAM;
 
-    public boolean isHttp() {
-        return this == HTTP || this == HTTP_REPLICA;
+    public boolean usesGateway() {
+        return this != NATIVE && this != FORWARDING;
     }
 
     public String getKey() {
