@@ -23,7 +23,7 @@ early input swallowed the event with which grpc-java starts its protocol negotia
 ## Threads and start
 
 Each bulk loop gets a grpc-java server with a direct executor, so a call runs on the loop of its blob service. The server is built on a worker
-thread when the first connection arrives, so a node without gRPC clients pays nothing.
+thread when the first connection arrives, and the initializer of the node's classes skips the package, so a node without gRPC clients does not load it.
 
 HTTP moves a connection to a bulk loop for a large transfer. A multiplexed connection cannot move, so it must be on one kind of loop
 for good. On the request loops, one build's uploads would delay every small HTTP request. The cost of the bulk loops is that

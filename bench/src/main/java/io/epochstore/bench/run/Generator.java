@@ -123,11 +123,16 @@ public final class Generator implements AutoCloseable {
             ClusterAccess clientAccess = hasSharedLoops ? access.withSeparateTlsSessions() : access;
             transports.add(clientAccess.createTransport(loop, localAddress));
             drivers.add(
-switch (protocol) {
-case NATIVE, FORWARDING -> new NativeDriver(loop, transports.getLast(), new ClientConfig(access.seeds()).withWriteForwarding(protocol == Protocol.FORWARDING));
-case HTTP, HTTP_REPLICA -> createHttpDriver(loop, clientAccess, index);
-case GRPC, GRPC_STREAM -> createGrpcDriver(loop, index);
-});
+                    switch (protocol) {
+                        case NATIVE, FORWARDING ->
+                            new NativeDriver(
+                                    loop,
+                                    transports.getLast(),
+                                    new ClientConfig(access.seeds())
+                                            .withWriteForwarding(protocol == Protocol.FORWARDING));
+                        case HTTP, HTTP_REPLICA -> createHttpDriver(loop, clientAccess, index);
+                        case GRPC, GRPC_STREAM -> createGrpcDriver(loop, index);
+                    });
         }
         if (hasSharedLoops && !protocol.usesGateway()) {
             connectionOpeners.add(new ConnectionOpener(loop, transports));
@@ -137,7 +142,8 @@ case GRPC, GRPC_STREAM -> createGrpcDriver(loop, index);
     }
 
     private GrpcDriver createGrpcDriver(NettyEventLoop loop, int instanceIndex) {
-        grpcDrivers.add(new GrpcDriver(loop, () -> listGatewayUrls(instanceIndex), access.credentials(), protocol == Protocol.GRPC));
+        grpcDrivers.add(new GrpcDriver(
+                loop, () -> listGatewayUrls(instanceIndex), access.credentials(), protocol == Protocol.GRPC));
         return grpcDrivers.getLast();
     }
 

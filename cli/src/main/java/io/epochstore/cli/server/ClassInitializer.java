@@ -21,6 +21,9 @@ import java.util.jar.JarFile;
 public final class ClassInitializer {
     private static final String CLASS_SUFFIX = ".class";
 
+    /** Waits for the first gRPC connection, since it would load grpc-java and Protocol Buffers at every start. */
+    private static final String LAZY_PACKAGE_PATH = "io/epochstore/node/grpc/";
+
     /** One class of each module. */
     private static final List<Class<?>> MODULE_CLASSES =
             List.of(Digest.class, RpcServer.class, BlobStore.class, StorageNode.class);
@@ -49,6 +52,7 @@ public final class ClassInitializer {
             jar.stream()
                     .map(JarEntry::getName)
                     .filter(name -> name.endsWith(CLASS_SUFFIX) && !name.endsWith("/package-info.class"))
+                    .filter(name -> !name.startsWith(LAZY_PACKAGE_PATH))
                     .forEach(ClassInitializer::initializeClass);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

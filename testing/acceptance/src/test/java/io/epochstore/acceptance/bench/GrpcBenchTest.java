@@ -1,10 +1,10 @@
 package io.epochstore.acceptance.bench;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.Commands;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,6 +16,8 @@ class GrpcBenchTest {
         ProcessBuilder builder = Commands.createCli("bench", "micro", "mix", "exists", "stream", "--dir", directory);
         builder.command().addAll(List.of(options.split(" ", -1)));
 
-        assertThat(Commands.runProcess(builder).assertSuccess().stdout().lines()).hasSize(5).allMatch(line -> line.endsWith("errors 0"));
+        assertThat(Commands.runProcess(builder).assertSuccess().stdout().lines())
+                .hasSize(5)
+                .allMatch(line -> line.endsWith("errors 0"));
     }
 }
