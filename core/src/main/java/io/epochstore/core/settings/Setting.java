@@ -24,10 +24,14 @@ public enum Setting {
     @Since(2)
     CACHE_SIZE(
             Unit.BYTES, "10GiB", "The most disk space that one node uses for build caches' entries; 0 deletes them."),
+    /**
+     * 1 ms saves about 9% of a busy node's CPU time. It is off by default, since it adds 2 ms to the p99, and more while the map changes.
+     * Turn it on where CPU time matters more than latency. See {@code journal/batching.md}.
+     */
     @Since(2)
     POLL_INTERVAL(
             Unit.DURATION,
-            "1ms",
+            "0s",
             "A busy node batches the requests of this long, at most 5ms; 0 answers each at once.");
 
     private final Unit unit;
