@@ -30,9 +30,7 @@ public enum Setting {
      */
     @Since(2)
     POLL_INTERVAL(
-            Unit.DURATION,
-            "0s",
-            "A busy node batches the requests of this long, at most 5ms; 0 answers each at once.");
+            Unit.DURATION, "0s", "A busy node batches the requests of this long, at most 5ms; 0 answers each at once.");
 
     private final Unit unit;
     private final long defaultValue;

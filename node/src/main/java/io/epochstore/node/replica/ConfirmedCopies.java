@@ -9,10 +9,9 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which copies have passed a majority check (P9): those of acknowledged writes, and all from before the last renewal of
@@ -34,7 +33,7 @@ public final class ConfirmedCopies {
      * @param acknowledgedDigests the writes that were acknowledged between this checkpoint and the next
      */
     private record Checkpoint(
-            long timeNanos, int[] partitions, LogPosition[] logEnds, Set<Digest> acknowledgedDigests) {}
+            long timeNanos, int[] partitions, LogPosition[] logEnds, LazyDigestSet acknowledgedDigests) {}
 
     private final NodeContext context;
     private final LeaseKeeper lease;
@@ -43,6 +42,9 @@ public final class ConfirmedCopies {
     private final List<Checkpoint> checkpoints = new ArrayList<>();
 
     private long partitionsEpoch;
+
+    /** The empty set of a removed checkpoint, for the next one. */
+    private @Nullable LazyDigestSet spareDigests;
 
     public ConfirmedCopies(NodeContext context, LeaseKeeper lease) {
         this.context = context;
@@ -55,16 +57,13 @@ public final class ConfirmedCopies {
     }
 
     void recordAcknowledgment(Digest digest) {
-        Set<Digest> digests = checkpoints.getLast().acknowledgedDigests;
-        if (digests.size() < MAX_ACKNOWLEDGED_DIGESTS) {
-            digests.add(digest);
-        }
+        checkpoints.getLast().acknowledgedDigests.addDigest(digest);
     }
 
     /** Whether the durable copy of {@code digest} is confirmed. */
     boolean containsCopy(Digest digest) {
         removeSupersededCheckpoints();
-        return checkpoints.stream().anyMatch(checkpoint -> checkpoint.acknowledgedDigests.contains(digest))
+        return checkpoints.stream().anyMatch(checkpoint -> checkpoint.acknowledgedDigests.containsDigest(digest))
                 || precedesCheckpoint(digest, checkpoints.getFirst());
     }
 
@@ -82,7 +81,8 @@ public final class ConfirmedCopies {
     /** Makes the first checkpoint the newest one that precedes a renewal. */
     private void removeSupersededCheckpoints() {
         while (checkpoints.size() > 1 && lease.wasRenewedAfter(checkpoints.get(1).timeNanos)) {
-            checkpoints.removeFirst();
+            spareDigests = checkpoints.removeFirst().acknowledgedDigests;
+            spareDigests.clear();
         }
     }
 
@@ -105,6 +105,8 @@ public final class ConfirmedCopies {
     private void addCheckpoint(int[] partitions) {
         LogPosition[] logEnds =
                 Arrays.stream(partitions).mapToObj(context.store()::getLogEnd).toArray(LogPosition[]::new);
-        checkpoints.add(new Checkpoint(context.loop().readNanos(), partitions, logEnds, new HashSet<>()));
+        LazyDigestSet digests = spareDigests != null ? spareDigests : new LazyDigestSet(MAX_ACKNOWLEDGED_DIGESTS);
+        spareDigests = null;
+        checkpoints.add(new Checkpoint(context.loop().readNanos(), partitions, logEnds, digests));
     }
 }
