@@ -22,17 +22,14 @@ install_missing_packages() {
 }
 
 # Installs the PROGRAM=VERSION arguments from conda-forge into the user's cache, and appends that to PATH. Does nothing if
-# all programs are on PATH.
+# all programs are on PATH, and fails if there is no installer.
 install_conda_packages() {
   local prefix installer
   type -P "${@%%=*}" >/dev/null && return
   prefix=${XDG_CACHE_HOME:-$HOME/.cache}/epochstore/tools-$(sha256sum <<<"$*" | cut -c1-16)
   PATH=$PATH:$prefix/bin
   [[ -f $prefix/installed ]] && return
-  if ! installer=$(type -P micromamba || type -P mamba || type -P conda); then
-    echo "epochstore: the tests that need $* will fail; put these programs or micromamba on PATH" >&2
-    return
-  fi
+  installer=$(type -P micromamba || type -P mamba || type -P conda) || return
   echo "epochstore: installing $* from conda-forge in $prefix" >&2
   mkdir -p "${prefix%/*}"
   (

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
@@ -77,6 +78,7 @@ class CompilerCacheTest {
     }
 
     @Test
+    @Tag("conda")
     void sccacheHitsEverythingOverTlsWhileNodeDrainsAndAnotherIsKilled() throws IOException {
         fixture.startCluster(createOptions().setTlsEnabled(true));
         fixture.addResource(() -> runTool("sccache", "--stop-server"));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The unmodified Bazel, with TLS and tokens. It builds the workspace in {@code src/test/resources/bazel}, and then builds it again
  * without local state and through another node, while one node drains and another is killed.
  */
+@Tag("conda")
 class BazelTest {
     private static final Path WORKSPACE = Commands.CHECKOUT.resolve("testing/acceptance/src/test/resources/bazel");
     private static final int ACTION_COUNT = 50;
