@@ -6,7 +6,7 @@ import time
 
 from blackbox.events import NOT_FOUND, EventLog
 from blackbox.local import status
-from blackbox.local.injector import RECOVERY_TIMEOUT_SECONDS, AssertionTimeout, Injector
+from blackbox.local.injector import RECOVERY_TIMEOUT_SECONDS, REPLICA_COUNT, AssertionTimeout, Injector
 from blackbox.workload.blobs import create_blob
 from blackbox.workload.operators import MAINTENANCE_STATES
 from blackbox.workload.recorder import Recorder
@@ -70,9 +70,10 @@ def _inject_faults(injector, faults, load):
 
 def _expect_full_recovery(injector):
     def is_healthy():
-        """The machine's free space is not under test, and the random operators may retire a whole rack."""
-        codes = {check["code"] for check in injector.get_fresh("/v1/cluster")["checks"]}
-        return codes <= {"NODE_NEARLY_FULL", "SHARED_RACK"}
+        """The machine's free space is not under test. Copies may share a rack only if too few racks are in service."""
+        codes = {check["code"] for check in injector.get_fresh("/v1/cluster")["checks"]} - {"NODE_NEARLY_FULL"}
+        racks = {node["rack"] for node in injector.list_nodes() if node["state"] == "ACTIVE"}
+        return not codes or (codes == {"SHARED_RACK"} and len(racks) < REPLICA_COUNT)
 
     def are_misses_answered():
         clients = injector.list_ready_clients() * ABSENT_BLOB_COUNT
