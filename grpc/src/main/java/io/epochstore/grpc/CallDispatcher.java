@@ -56,12 +56,17 @@ final class CallDispatcher extends HandlerRegistry {
         channel.closeFuture().addListener(_ -> connections.remove(addresses, channel));
     }
 
-    private <Q, R> ServerMethodDefinition<Q, R> defineMethod(GrpcRoute<Q, R> route) {
-        return ServerMethodDefinition.create(route.method(), (call, headers) -> startCall(route, call, headers));
+    private <Q, R> ServerMethodDefinition<byte[], R> defineMethod(GrpcRoute<Q, R> route) {
+        var parser = new RequestParser<>(route.method());
+        return ServerMethodDefinition.create(
+                route.method().toBuilder(
+                                RequestParser.BYTES_MARSHALLER, route.method().getResponseMarshaller())
+                        .build(),
+                (call, headers) -> startCall(route, parser, call, headers));
     }
 
-    private <Q, R> ServerCall.Listener<Q> startCall(
-            GrpcRoute<Q, R> route, ServerCall<Q, R> serverCall, Metadata headers) {
+    private <Q, R> ServerCall.Listener<byte[]> startCall(
+            GrpcRoute<Q, R> route, RequestParser<Q> parser, ServerCall<byte[], R> serverCall, Metadata headers) {
         String methodName = String.valueOf(route.method().getBareMethodName());
         Attributes attributes = serverCall.getAttributes();
         SocketAddress remoteAddress = attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
@@ -82,7 +87,7 @@ final class CallDispatcher extends HandlerRegistry {
         var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), meter, statusListener);
         openCalls.put(call, new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress));
         scheduleSweep();
-        return call.startReceiving(route.listenerFactory().apply(call), () -> openCalls.remove(call));
+        return call.startReceiving(parser, route.listenerFactory().apply(call), () -> openCalls.remove(call));
     }
 
     private void scheduleSweep() {

@@ -155,15 +155,16 @@ public final class GrpcCall<R> {
     }
 
     /** Starts to receive. {@code onClosed} runs once the transport holds nothing of the call. */
-    <Q> ServerCall.Listener<Q> startReceiving(RequestListener<Q> listener, Runnable onClosed) {
+    <Q> ServerCall.Listener<byte[]> startReceiving(
+            RequestParser<Q> parser, RequestListener<Q> listener, Runnable onClosed) {
         lastProgressNanos = loop.readNanos();
         InputTracer.setCurrentListener(this::recordInput);
         requestAdditionalMessage();
         return new ServerCall.Listener<>() {
             @Override
-            public void onMessage(Q message) {
+            public void onMessage(byte[] message) {
                 isAwaitingInput = false;
-                runGuarded(() -> listener.handleMessage(message));
+                runGuarded(() -> listener.handleMessage(parser.parseRequest(message, memory)));
             }
 
             @Override

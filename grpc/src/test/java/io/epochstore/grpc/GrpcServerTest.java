@@ -103,7 +103,7 @@ class GrpcServerTest {
         startServer(LONG_TIMEOUT);
         MemoryAccount account = budget.openAccount(Priority.INTERACTIVE);
 
-        loop.execute(() -> account.charge(BUDGET_BYTES - (3 << 20)));
+        runOnLoop(() -> account.charge(BUDGET_BYTES - (3 << 20)));
         ClientCall<ReadRequest, ReadResponse> largeCall = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
         CompletableFuture<Status> largeCallStatus = startCall(largeCall);
         largeCall.sendMessage(
@@ -111,10 +111,10 @@ class GrpcServerTest {
         largeCall.halfClose();
         assertThat(largeCallStatus.join()).hasToString(CallAdmission.OUT_OF_MEMORY.toString());
 
-        loop.execute(() -> account.charge(3 << 20));
+        runOnLoop(() -> account.charge(3 << 20));
         assertThat(startRead().join()).hasToString(CallAdmission.OUT_OF_MEMORY.toString());
 
-        loop.execute(account::close);
+        runOnLoop(account::close);
         assertThat(startRead().join()).matches(Status::isOk);
     }
 
@@ -168,6 +168,11 @@ class GrpcServerTest {
                 },
                 new Metadata());
         return status.orTimeout(1, TimeUnit.MINUTES);
+    }
+
+    /** Waits for {@code task}, since the loop may otherwise read a later call first. */
+    private void runOnLoop(Runnable task) {
+        CompletableFuture.runAsync(task, loop).join();
     }
 
     /** Evaluates {@code condition} on the loop, until it holds. */

@@ -8,6 +8,7 @@ import io.epochstore.core.admission.Priority;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,7 +72,7 @@ public final class ActionCache {
 
     private static @Nullable ActionResult parseResult(byte[] value) {
         try {
-            return ActionResult.parseFrom(value);
+            return BoundedParser.parseMessage(ActionResult.getDefaultInstance(), value);
         } catch (InvalidProtocolBufferException e) {
             return null;
         }
@@ -97,11 +98,20 @@ public final class ActionCache {
         }
 
         private void checkValue(byte @Nullable [] value) {
-            ActionResult result = value == null ? null : parseResult(value);
-            if (result == null) {
-                finish(value);
+            if (value == null) {
+                finish(null);
                 return;
             }
+            try {
+                checkOutputs(BoundedParser.parseMessage(ActionResult.getDefaultInstance(), value), value);
+            } catch (BoundedParser.TooManyFieldsException e) {
+                finish(null);
+            } catch (InvalidProtocolBufferException e) {
+                finish(value);
+            }
+        }
+
+        private void checkOutputs(ActionResult result, byte[] value) {
             timer = entries.loop().schedule(CHECK_TIMEOUT_NANOS, () -> sendAnswer(null));
             new OutputCheck(entries.loop(), blobs, account, isSaved -> finish(isSaved ? value : null)).start(result);
         }

@@ -2,6 +2,7 @@ package io.epochstore.node.cache;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochstore.core.Digest;
+import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.SizedDigests;
 import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.Directory;
@@ -33,11 +34,11 @@ record OutputReferences(List<Digest> digests, List<Listing> listings) {
     static Optional<OutputReferences> fromListing(Listing listing, byte[] content) {
         return collectReferences(references -> {
             if (listing.isTree()) {
-                Tree tree = Tree.parseFrom(content);
+                Tree tree = BoundedParser.parseMessage(Tree.getDefaultInstance(), content);
                 references.addFiles(tree.getRoot());
                 tree.getChildrenList().forEach(references::addFiles);
             } else {
-                Directory directory = Directory.parseFrom(content);
+                Directory directory = BoundedParser.parseMessage(Directory.getDefaultInstance(), content);
                 references.addFiles(directory);
                 directory.getDirectoriesList().forEach(child -> references.addListing(child.getDigest(), false));
             }

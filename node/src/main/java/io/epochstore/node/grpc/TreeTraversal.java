@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochstore.client.GetResult;
 import io.epochstore.grpc.GrpcCall;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.Directory;
 import io.epochstore.reapi.proto.GetTreeRequest;
 import io.epochstore.reapi.proto.GetTreeResponse;
@@ -121,7 +122,7 @@ final class TreeTraversal {
             throw status.asRuntimeException();
         }
         try {
-            Directory directory = Directory.parseFrom(found.content());
+            Directory directory = BoundedParser.parseMessage(Directory.getDefaultInstance(), found.content());
             directory.getDirectoriesList().forEach(child -> enqueueDirectory(child.getDigest()));
             visitedCount++;
             checksum = 31 * checksum + blob.digest().word0();
