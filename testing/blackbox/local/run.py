@@ -72,7 +72,8 @@ def _expect_full_recovery(injector):
     def is_healthy():
         """The machine's free space is not under test. Copies may share a rack only if too few racks are in service."""
         codes = {check["code"] for check in injector.get_fresh("/v1/cluster")["checks"]} - {"NODE_NEARLY_FULL"}
-        racks = {node["rack"] for node in injector.list_nodes() if node["state"] == "ACTIVE"}
+        nodes = injector.list_nodes()
+        racks = {node["rack"] for node in nodes if node["state"] == "ACTIVE" and node["health"] == "UP"}
         return not codes or (codes == {"SHARED_RACK"} and len(racks) < REPLICA_COUNT)
 
     def are_misses_answered():
