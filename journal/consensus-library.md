@@ -63,3 +63,5 @@ under the new leader, 7 trials each.
 One fix was the lock above. For the other, the first guess was the election timeout, but the SIGSTOP times clustered just
 above 1 s, which was the timeout of a reader's call to the paused leader. That call now ends when a new term is applied.
 The two runs were not alternated and the load varied: neither fix touches the last three rows, so they show the noise.
+
+A later run at a load average of 70 to 90 gave a failover of 0.7 to 1.1 s in 6 trials. An idle member used 0.05 cores and 190 MiB.

@@ -11,3 +11,6 @@ independent evidence. The options below were weighed by reasoning; only the chos
 | Period | 1 s, with a suspicion timeout of 12 s or more at 1,000 nodes, is too slow for a partition with two silent members. | 200 ms: 10 datagrams a second per idle node. |
 
 The CPU time of an idle node's gossip has not been measured on its own.
+
+In `GossipTest`, on simulated time, an idle node sends 10 datagrams a second at 12 and at 1,000 nodes, and nodes in at
+least 3 racks report a killed node within 2 s.

@@ -41,3 +41,22 @@ One of those seeds left a node 7% from its target, because rack constraints rule
 its target to one below. The balancer now falls back on other nodes' tolerance when nothing else is in progress.
 
 A copyset-limited variant is compared in `copysets.md`.
+
+## Cost
+
+The ledger's state includes a `PartitionIndex`, which each command updates with the partitions that it changes. It has the members of all
+sets in one array, and marks the partitions that are unsettled, incomplete or away from home. Status, admission and most of a plan scan
+that array, and visit only the marked partitions and those of the nodes concerned. Status also reads each node's usage report once.
+
+Time at 1,000 nodes in 25 racks and 65,536 partitions, calling the classes directly, without Raft, HTTP or probes: the median of 21 calls
+in each of three runs, on busy cores of an AMD EPYC machine. None of it runs on the event loop.
+
+| Work | Time |
+|---|---|
+| Cluster status: healthy; with a node `DOWN`, which adds a dry run | 10 to 11 ms; 48 to 61 ms |
+| Node list | 4 to 6 ms |
+| Dry run of a drain of 10 | 24 to 30 ms |
+| Plan: nothing to do; drain 10 | 3 to 5 ms; 12 to 21 ms |
+
+`PlannerPropertyTest` checks distinct racks, balance within 5% or one partition, and at most 1.1 times the minimum
+movement; `-Dplanner.seeds=N` runs more seeds.

@@ -43,3 +43,24 @@ budget also keeps waves small, and a cancellation prompt.
 
 Ten nodes with 1 MiB blobs, and two drains of 1.2 to 1.4 GB with each version: 261 and 240 MB/s before, and 948 and 1,126 after.
 The newer version also had the pooled buffers of large-blobs.md. Bytes moved were 1.00 times the minimum in all four.
+
+## The rules as built
+
+Drains, restores and rebalancing run in waves: a node is ordered to fetch `wave_size` of data at a time, and at least 4
+partitions. With few clients a wave is larger: 4 s of the node's repair budget, divided by 1 + r/2, where r is the mean
+number of requests a second on a node. By default that is 4 GiB when idle, and `wave_size` from 510 requests a second.
+Repair is ordered at once. So is the refill of an empty disk: above 256 times `wave_size`, the node keeps only as many partitions as each other node gets,
+and the rest return in waves once they have three copies.
+
+Each epoch costs the writes in progress a retry. The leader therefore commits sync reports at most twice a second. The report
+of a release waits up to 5 s for such a commit, unless its node holds no blob anymore.
+
+A node that serves clients starts to fetch at 3 MiB/s. It speeds up while its requests meet `repair_latency_target` and its
+event loop runs on time. Otherwise it falls back to a floor, which rises by 2.5 MiB/s for each second of backlog, up to 96
+MiB/s. While small writes miss that target and take twice as long as usual, the floor is lowered to as little as an eighth.
+While pings to its sources take half of that target longer than usual, it fetches 70% of what arrives, and at least 3 MiB/s.
+A node without clients, or one that restores a second copy, uses its whole budget.
+
+After a plan's epoch the leader pauses for 0.5 ms per node, because every node pays for each epoch.
+Decisions about health are spaced likewise. Sync reports make at most two epochs a second. While nodes refuse a write's retry
+as stale too, the leader pauses after each of those epochs for twice the retry's time, and at most 3 s.

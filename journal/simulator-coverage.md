@@ -77,3 +77,18 @@ The other violations were the checker's own. It now accepts:
 
 About 4 blobs per seed exceed the failure model, and so are not protected by the checks. The modes with wrong declarations
 and several old disks exceed it on purpose.
+
+## A run of 102,000 seeds
+
+Seeds 8,000,000 to 8,101,999 passed: 4.1 billion steps. `bin/simulate --count 17000 --threads 8` took 270 to 390 s on 8 vCPUs of
+an AMD EPYC.
+
+| Rare path | Count |
+|---|---|
+| Release of a partition with blobs | 718,618 |
+| Set settled with cover (b) / cover (c) / a declared loss | 1,047,212 / 158,320 / 97,721 |
+| Blob whose faults exceed the failure model | 406,991 |
+| Crash inside a disk task / during recovery | 20,595 / 42,462 |
+| Record that recovery reports as lost | 123,093 |
+| Retired directory that starts and exits | 30,915 |
+| Digest declared lost / gate opened by a declaration | 23,963 / 6,872 |

@@ -72,3 +72,22 @@ full disk must record a release, and would leave one copy.
 The index is off-heap, so nothing bounded it. Refusing writes at a limit would not tell the planner in advance, and a node would
 alternate between full and empty around it. So from 85% of the limit, the store reports the free space that its index has room for at the
 present mean blob size. The ledger's reserve and its hysteresis for full nodes then apply unchanged.
+
+## Store benchmark
+
+[Storage](../docs/storage.md#measurements) has the command. The machine was a KVM guest with 32 AMD EPYC vCPUs and ext4 on a virtio disk. Other work shared both, at a load average of
+20 to 100, so the times are pessimistic and vary widely. The table has every run.
+
+| Benchmark | Measures | Result |
+|---|---|---|
+| `read` | Cached read of mean 3 KB, with its comparison: 1,000 hot blobs; 600,000 blobs | 2.9 to 3.1 µs; 5.2 to 6.5 µs |
+| `read` | Uncached reads, 64 in flight | 25,000 to 34,000/s, 6.8 KB from the device each |
+| `duplicate:3000`, `duplicate:1048576` | Append of a cached blob that is already stored | 5.0, 5.1, 5.2 µs; 205, 214, 243 µs with 32 in flight |
+| `bulk` | 1 MiB appends, against `dd` with direct I/O | 857 of 930, 643 of 565, 1,007 of 964 MiB/s |
+| `stream` | One 4 GiB upload, against one core's SHA-256 | 707 of 1,178, 462 of 752, 914 of 1,032 MiB/s |
+| `scale:15000000` | Index memory; recovery with a cold cache | 58 to 59 bytes per blob; 9.5 s |
+| `append:1:25000` | p99 of one store at 25,000 appends/s of mean 3 KB | 21, 22, 228 ms |
+| `append:12:10000` | p99 of 12 stores on one disk at 10,000/s each | 45, 67, 163, 1,155 ms |
+
+With 6 million sparse `.blob` files on default ext4, 8 AMD EPYC vCPUs and an empty page cache, a killed node serves its first GET
+7 to 8 s after `cluster restart`, and took 11 to 16 s in a slow period of that guest.
