@@ -65,3 +65,7 @@ blob was saved, so the operator had no reason to expect a loss.
 
 Recorded ends now count only once a later renewal has succeeded, which is P9 for all copies before them. That alone would disown the last second of acknowledged
 writes, so those digests are kept in a set, at the cost of one insertion for each write.
+
+That rule first applied only without a lease. The independent check then got 200 on a minority side: it repeated a pending PUT with `Expect: 100-continue` while the lease
+lasted. The rule now applies always. Reading the logs' tails for each digest would have been too slow for that, so a checkpoint is now the store's one sequence limit, which is also simpler.
+A copy that sync brought less than a second ago does not count, so the check may complete a write that it could have skipped.

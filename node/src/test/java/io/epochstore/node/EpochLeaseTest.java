@@ -142,7 +142,12 @@ class EpochLeaseTest extends NodeTestBase {
         assertThat(call(1, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
         ScriptedLedger.MEMBERS.forEach(network::isolate);
 
-        assertFailure(call(1, new Put(firstEpoch, refusedDigest, refusedContent)), ErrorCode.NO_QUORUM);
+        List<Response> responses = sendRequest(1, new Put(firstEpoch, refusedDigest, refusedContent));
+        waitUntil(() -> holds(1, refusedDigest));
+
+        assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), true));
+        assertFailure(awaitResponse(responses), ErrorCode.NO_QUORUM);
         scheduler.runFor(LEASE_DURATION);
 
         assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))

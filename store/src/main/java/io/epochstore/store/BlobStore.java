@@ -55,6 +55,12 @@ public interface BlobStore {
     /** Returns a number that rises whenever some copy stops being {@link CopyState#DURABLE}. */
     long getRemovalCount();
 
+    /** Returns a number that rises with each copy that becomes durable. */
+    long getSequenceLimit();
+
+    /** Whether the present copy of {@code digest} was already durable when {@link #getSequenceLimit} returned {@code limit}. */
+    boolean precedesSequence(Digest digest, long limit);
+
     /** Returns the size of a durable or damaged copy, or -1. */
     long getBlobSize(Digest digest);
 

@@ -226,6 +226,17 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public long getSequenceLimit() {
+        return index.getSequenceLimit();
+    }
+
+    @Override
+    public boolean precedesSequence(Digest digest, long limit) {
+        Copy copy = index.findCopy(digest);
+        return copy != null && copy.sequence() < limit;
+    }
+
+    @Override
     public long getBlobSize(Digest digest) {
         Copy copy = index.findCopy(digest);
         return copy == null ? -1 : copy.size();

@@ -63,7 +63,7 @@ public final class ExistenceHandler {
                     switch (context.store().getCopyState(digest)) {
                         case ABSENT -> mayAnswerAbsent ? Holding.ABSENT : Holding.UNKNOWN;
                         case DURABLE ->
-                            isIntact.test(digest) && mayAcknowledge(request.epoch(), digest, hasLease)
+                            isIntact.test(digest) && mayAcknowledge(request.epoch(), digest)
                                     ? Holding.ACKNOWLEDGED
                                     : Holding.HELD;
                         case PENDING, DAMAGED -> Holding.UNKNOWN;
@@ -72,12 +72,12 @@ public final class ExistenceHandler {
         return new Holdings(view.getReportedEpoch(), holdings, hasLease);
     }
 
-    private boolean mayAcknowledge(long epoch, Digest digest, boolean hasLease) {
+    private boolean mayAcknowledge(long epoch, Digest digest) {
         return context.view().isAtLeast(epoch)
                 && WriteHandler.isWritableReplica(context.view(), digest)
                 // A copy that is declared lost may be discarded, unless a verification exempts it.
                 && (context.view().getMap().lostDigests().isEmpty()
                         || !context.store().isDeclaredLost(digest))
-                && (hasLease || confirmedCopies.containsCopy(digest));
+                && confirmedCopies.containsCopy(digest);
     }
 }

@@ -80,6 +80,10 @@ public final class BlobIndex {
                 .reduce(lastIncarnation, Math::max);
     }
 
+    public long getSequenceLimit() {
+        return sequenceLimit;
+    }
+
     /** Returns a sequence that is above every indexed one, and belongs to the latest incarnation. */
     public long findUnusedSequence() {
         return incarnations.isEmpty() ? sequenceLimit : Math.max(sequenceLimit, incarnations.lastKey());
