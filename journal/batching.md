@@ -71,3 +71,8 @@ The noise exceeds any difference. Constant pacing would hold these loops near 4,
 
 Pacing does not measurably lower the cost of the saturated 4 KiB mix with TLS, on 6 nodes and 4 CPUs: 81 and 94 µs with it, 95 and 84 without, and 83 and 86 in `d3e4115`.
 The nodes' profile of that mix is flat: disk tasks 19%, compilers 18%, socket writes 14% and TLS 10%.
+
+## Pacing is off by default
+
+On 32 vCPUs at 450,000 ops/s, pacing at 1 ms saved 9% of the servers' CPU time, and raised the median second's GET p99 from 5.4 to 7 or 8 ms. The worst window had 18 and 42 ms instead of 13 and 31
+(churn-in-memory.md), and 500 µs was also worse than none (warm-up.md). Latency is the limit that churn misses, so the default became 0.

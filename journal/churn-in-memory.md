@@ -58,7 +58,41 @@ but stay throttled, since a partition can have tens of gigabytes.
 
 The long wait did not recur, but three runs do not prove that it is gone, and the 6.7 s were not traced. The other ranges overlap.
 
-## Not established
+## Not established on 8 cores
 
 The changes were not timed apart, and not at 450,000 ops/s. Shenandoah on the servers had one run, which lost 2.7 of 8 CPUs to the host and so shows nothing.
 Fewer epochs were not tried again (retire-under-load.md).
+
+## On 32 cores
+
+Whole runs of `churn.json` with the servers on 16 CPUs, and the guest's memory touched beforehand. Each line is one run, and each letter a guest. None passed, and all but the two marked were correct.
+
+| Guest | Code | Load | Worst GET; PUT p99 (ms) | Server µs/op | Median collection (ms) | CPUs withheld |
+|---|---|---|---|---|---|---|
+| A | `7617607`, polls paced at 1 ms | 450,000 in memory | 18.3; 42.5 | 28.5 | 1.9 | 1.1 |
+| A | The same, not paced | The same | 13.0; 31.1 | 31.2 | 1.7 | 0.2 |
+| A | Paced, without uncommon traps | The same | 17.4; 41.7 | 29.6 | 1.9 | 0 |
+| A | Paced | The same with TLS | 57; 142 | 31.5 | 2.1 | 0 |
+| A | Paced | 450,000 on the disk | 13.8; 324 | 26.9 | 2.1 | 0 |
+| A | `bench disk --moved 6GiB` | Those writes | PUT 418 | | | 0 |
+| C | Not paced, eager compilation (warm-up.md) | 450,000 in memory | 21.8; 35.3 | 31.7 | 4.3 | 2.3 |
+| C | The same | 315,000 in memory, TLS | 21.6; 50.2 | 46.4 | 4.4 | 0.3 |
+| C | The same | 270,000 on the disk | 8.4; 69 | 47.5 | 4.0 | 0.7 |
+| C | The same | 180,000 in memory, HTTPS | Not correct: saturated at 86,900 | 88 for each offered | 12 | 0 |
+| D | Also `LazyDigestSet` | 450,000 in memory | 101; 144. Not correct: operations shed, and one event late | 30.8 | 2.4 | 3.7 |
+| D | `d3e4115`, whose reads of tmpfs use the read pool | The same | 28.9; 70.1 | 33.1 | 1.5 | 2.1 |
+| D | With `LazyDigestSet` | The same | 30.8; 47.4 | 30.0 | 2.1 | 3.6 |
+| D | The same | The same | 50.9; 73.7 | 31.2 | 2.2 | 2.7 |
+| D | `a7e5d40` | The same | Not correct: goodput 1,735 | | | Not read |
+
+On D the withheld time hides any difference in latency from `d3e4115`, which ran only once. That run settled after 5.6 s, and the present code after 13.8 s or more; on A it took 9 to 10 s.
+
+Without withheld time, the slow seconds are those of the drain (7), the addition (10 and 11) and the restart (50 to 54). The loops are 80% busy, and the first maps of a drain take each about 10 ms of
+CPU time, partly in the interpreter. At the addition the compilers take 3 to 4 cores, so the 16 are saturated, and the loops together wait 3 to 4 s for a CPU in that second.
+
+**A regression of the collector.** `ConfirmedCopies` kept each acknowledged digest in a `HashSet` for a second or more, and the median young collection went from 1.9 to between 3.6 and 4.4 ms.
+`LazyDigestSet` stores them in a reused array, and it is back at 2.1 to 2.4 ms. Those are different guests. A young generation of 160 MiB, tried before that fix, had pauses of 7 ms.
+
+`PartitionSync` no longer evaluates the cover rule for a partition without former holders. Its update was 30% of an adoption's samples; the change was not timed alone.
+
+The final code has not run on a guest without withheld time, so whether it passes there is unknown. `-XX:+SkipTier2IfPossible` and a ramp of an added node's load are untried at this rate.

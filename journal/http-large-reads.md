@@ -51,3 +51,5 @@ gateway's loop, and running it on the replica's thread, were not tried.
 
 `churn.json` over HTTPS at 22,500 ops/s, with its 18 servers on 6 CPUs, saturated them at 16,800 ops/s in one run, without a wrong answer or a
 lost blob. The generator needed 55 µs an operation. Both are far from 180,000 ops/s on 16 cores.
+
+On 4 of 32 idle vCPUs with 1,024 in flight, the mix cost 89, 83 and 90 µs with the gateway's cache of small blobs, and 92, 88 and 80 without. So that cache still shows no gain.

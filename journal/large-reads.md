@@ -81,7 +81,7 @@ folios were the first guess: a file cached by 2 MiB writes cost 366 µs against 
 | ... or hashing on the client's loop, which lost a fifth of the rate | 439; 410; 426 | 1.28; 1.24; 1.28 |
 
 Where BBR is the default, sockets now begin with Reno, and return to BBR if the handshake took over 1 ms. Reno should be slower under packet
-loss and fill a bottleneck's queue. Neither cost was measured, nor the effect on small blobs. `-Depochstore.tcp.keepBbr=true` keeps BBR.
+loss and fill a bottleneck's queue. Neither cost was measured. Small blobs under churn cost 31.1 µs with Reno and 30.6 with BBR, in one run each. `-Depochstore.tcp.keepBbr=true` keeps BBR.
 
 In the client's profile SHA-256 is 49%, receiving 20% and the benchmark's comparison 10%.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 In its first 45 s under churn, a node compiles about 5,000 methods with C1 and 1,500 with C2, and discards about 100 optimized ones. The compilers take 55% of its
-CPU time in the first 8 s. None of the remedies below was kept.
+CPU time in the first 8 s. Of the remedies below, only eager compilation was kept.
 
 The machines were 8-vCPU AMD EPYC guests whose host withheld up to 2 CPUs, so only large differences show.
 
@@ -71,3 +71,22 @@ ephemeral range. So the cluster never started, and the gain is unknown. A cheape
 
 Many traps are at call sites whose receivers are lambdas or generated codecs, and in the classes that the JVM generates for a pattern `switch`, as in `StorageNode.handleRequest` and
 `ConnectionAdmission`. The cache seems to keep no profile of those classes. A ramp of a new node's share of the load was not built.
+
+## Eager compilation
+
+The small guests could not show a tail. These runs are the first 14 s of `churn.json` at 450,000 ops/s in memory, on 16 of 32 vCPUs, of which the host withheld at most 0.3. Each line is one run,
+without paced polls. "Slices" gives the loops, commit threads and collector a scheduler slice of 300 µs. "Idle" moves a warm process's C2 thread to `SCHED_IDLE`, and its C1 thread to nice 10.
+
+| Variant | Worst window GET; PUT p99 (ms) | The drain's second | The addition's second |
+|---|---|---|---|
+| Unchanged | 21.8; 42.5 | 39; 70 | 16; 29 |
+| BBR instead of Reno | 18.4; 35.1 | 33; 53 | 15; 26 |
+| Slices | 17.4; 32.5 | 28; 45 | 16; 31 |
+| Idle | 22.7; 41.5 | 39; 63 | 20; 35 |
+| **`AOTCompileEagerly`** | 12.2; 24.4 | 20; 36 | 14; 22 |
+| Eager, slices | 12.3; 22.5 | 19; 33 | 15; 24 |
+| Eager, slices, idle | 11.0; 20.0 | 18; 28 | 11; 18 |
+| The same, with polls paced at 500 µs | 16.5; 37.9 | 32; 67 | 17; 28 |
+
+Eager compilation nearly halves the drain's spike, and is now on, although the option is experimental. The scheduler changes are within the noise, and were applied from outside, so there is no code of them.
+The price is about 7,000 C1 compilations at each start. Their effect on a restart under load was not timed.
