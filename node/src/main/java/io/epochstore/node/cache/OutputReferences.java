@@ -6,12 +6,16 @@ import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.SizedDigests;
 import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.Directory;
+import io.epochstore.reapi.proto.DirectoryNode;
 import io.epochstore.reapi.proto.OutputDirectory;
 import io.epochstore.reapi.proto.SizedDigest;
 import io.epochstore.reapi.proto.Tree;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The blobs to which one message refers directly. The empty blob is omitted, since the Remote Execution API defines it as present.
@@ -34,9 +38,7 @@ record OutputReferences(List<Digest> digests, List<Listing> listings) {
     static Optional<OutputReferences> fromListing(Listing listing, byte[] content) {
         return collectReferences(references -> {
             if (listing.isTree()) {
-                Tree tree = BoundedParser.parseMessage(Tree.getDefaultInstance(), content);
-                references.addFiles(tree.getRoot());
-                tree.getChildrenList().forEach(references::addFiles);
+                references.addTree(BoundedParser.parseMessage(Tree.getDefaultInstance(), content));
             } else {
                 Directory directory = BoundedParser.parseMessage(Directory.getDefaultInstance(), content);
                 references.addFiles(directory);
@@ -71,6 +73,20 @@ record OutputReferences(List<Digest> digests, List<Listing> listings) {
                 addListing(directory.getRootDirectoryDigest(), false);
             }
         }
+    }
+
+    private void addTree(Tree tree) {
+        Set<Digest> childDigests = new HashSet<>(Set.of(SizedDigests.EMPTY_DIGEST));
+        tree.getChildrenList().forEach(child -> childDigests.add(Digest.compute(child.toByteArray())));
+        Stream.concat(Stream.of(tree.getRoot()), tree.getChildrenList().stream())
+                .forEach(directory -> {
+                    addFiles(directory);
+                    for (DirectoryNode child : directory.getDirectoriesList()) {
+                        if (!childDigests.contains(SizedDigests.parseDigest(child.getDigest()))) {
+                            throw new IllegalArgumentException("the tree lacks the directory name=" + child.getName());
+                        }
+                    }
+                });
     }
 
     private void addFiles(Directory directory) {

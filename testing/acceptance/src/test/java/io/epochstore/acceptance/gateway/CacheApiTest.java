@@ -178,6 +178,27 @@ class CacheApiTest {
         }
     }
 
+    @Test
+    void hitsTreeOnlyIfItContainsItsSubdirectories() {
+        Directory child = createSavedDirectory();
+        Tree.Builder tree = Tree.newBuilder()
+                .setRoot(Directory.newBuilder()
+                        .addDirectories(DirectoryNode.newBuilder().setDigest(describeBlob(child.toByteArray()))));
+        String path = createActionPath();
+        writer.putValue(
+                path,
+                createTreeResult(saveBlob(tree.build().toByteArray())).build().toByteArray());
+        reader.assertMiss(path);
+
+        byte[] result = createTreeResult(
+                        saveBlob(tree.addChildren(child).build().toByteArray()))
+                .build()
+                .toByteArray();
+        writer.putValue(path, result);
+
+        reader.assertHit(path, result);
+    }
+
     private ActionResult.Builder createResult(String location, byte[] output) {
         ActionResult.Builder result = ActionResult.newBuilder();
         SizedDigest digest = describeBlob(output);
