@@ -62,8 +62,12 @@ final class StallAnalysis {
     }
 
     void checkPartitions(List<Integer> partitions, OperationType type) {
-        Blocker.Code shortage =
-                layout.listAvailableIds().length < ReplicaSet.SIZE ? Blocker.Code.TOO_FEW_NODES : Blocker.Code.NO_SPACE;
+        List<Integer> unresponsiveIds = map.nodes().stream()
+                .filter(node -> node.canJoinSet() && !observation.getNode(node.id()).isResponsive())
+                .map(NodeInfo::id)
+                .toList();
+        Blocker.Code shortage = selectShortageCode(layout.listAvailableIds().length, unresponsiveIds.size());
+        List<Integer> shortageIds = shortage == Blocker.Code.NODE_UNAVAILABLE ? unresponsiveIds : List.of();
         for (int partition : partitions) {
             checkMembers(partition, type);
             boolean isStranded = (type == OperationType.DRAIN || type == OperationType.RETIRE)
@@ -71,7 +75,7 @@ final class StallAnalysis {
                             .anyMatch(id -> map.getNode(id).state() == NodeState.DRAINING)
                     && !layout.hasSpareNode(partition);
             if (isStranded) {
-                addNodes(shortage, List.of()).partitions().add(partition);
+                addNodes(shortage, shortageIds).partitions().add(partition);
             }
         }
         checkDigests(partitions);
@@ -135,6 +139,16 @@ final class StallAnalysis {
                 addPartition(Blocker.Code.TOO_FEW_COPIES, partition, uncountedIds);
             }
         }
+    }
+
+    /** Returns why a partition has no spare node. More nodes are not the remedy if enough are only unresponsive, as after a restart. */
+    private static Blocker.Code selectShortageCode(int availableCount, int unresponsiveCount) {
+        if (availableCount >= ReplicaSet.SIZE) {
+            return Blocker.Code.NO_SPACE;
+        }
+        return availableCount + unresponsiveCount >= ReplicaSet.SIZE
+                ? Blocker.Code.NODE_UNAVAILABLE
+                : Blocker.Code.TOO_FEW_NODES;
     }
 
     private void checkDigests(List<Integer> partitions) {

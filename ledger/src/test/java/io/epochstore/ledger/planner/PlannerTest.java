@@ -139,6 +139,21 @@ class PlannerTest {
     }
 
     @Test
+    void drainThatLacksResponsiveNodesNamesThemAndFinishesWhenTheyRespond() {
+        LedgerFixture fixture = LedgerFixture.createCluster(6, 3);
+        Operation drain = fixture.submitOperation(OperationType.DRAIN, "node-1");
+        fixture.deadNames.addAll(List.of("node-2", "node-3", "node-4", "node-5", "node-6"));
+
+        assertThat(fixture.describeOperation(drain).blockers().toString())
+                .contains("NODE_UNAVAILABLE", "node-2", "node-6")
+                .doesNotContain("TOO_FEW_NODES", "add nodes");
+
+        fixture.deadNames.clear();
+        fixture.runUntilIdle();
+        assertThat(fixture.describeOperation(drain).state()).isEqualTo(OperationState.DONE);
+    }
+
+    @Test
     void drainMovesOnFromATargetThatRunsOutOfSpace() {
         LedgerFixture fixture = LedgerFixture.createCluster(12, 4);
         Operation drain = fixture.submitOperation(OperationType.DRAIN, "node-1");
