@@ -99,20 +99,45 @@ public final class CredentialsDirectory {
         sharedFiles.addRevocations(List.of());
     }
 
-    /** Converts a directory of release 0.1.0. The CA, the tokens and the gossip key stay valid. Idempotent. */
-    public void convertFromVersion1(List<String> sharedHosts) {
+    /**
+     * Converts a directory of release 0.1.0. The CA, the tokens and the gossip key stay valid. The shared certificate loses
+     * its key, and remains only for {@link #listVersion1Hosts}. Idempotent.
+     */
+    public void convertFromVersion1() {
         if (!Files.exists(sharedFiles.tokenFile)) {
             throw new ToolException(
                     "%s is missing; expected the directory that `credentials create` wrote, not a machine's copy"
                             .formatted(sharedFiles.tokenFile));
         }
-        addSharedHosts(sharedHosts);
         sharedFiles.addRevocations(List.of());
         sharedFiles.hashPlainTokens();
         sharedFiles.checkTokens();
-        Stream.of(Credentials.PRIVATE_KEY_FILE, Credentials.CERTIFICATE_FILE, Credentials.CA_FILE)
+        Stream.of(Credentials.PRIVATE_KEY_FILE, Credentials.CA_FILE)
                 .map(sharedFiles.tokenFile::resolveSibling)
                 .forEach(PrivateFiles::deleteTree);
+    }
+
+    /** Returns the hosts of the certificate that all machines shared in release 0.1.0, if there was one. */
+    public List<String> listVersion1Hosts() {
+        Path file = sharedFiles.tokenFile.resolveSibling(Credentials.CERTIFICATE_FILE);
+        return Files.exists(file) ? HostNames.listHosts(readCertificate(file)) : List.of();
+    }
+
+    /**
+     * Adds {@code hosts} to the certificate of every present and future storage machine.
+     *
+     * @throws IllegalArgumentException before any change, if one of them covers the host of a ledger member
+     */
+    public void shareHosts(List<String> hosts) {
+        List<Machine> machines = listMachines();
+        new ImpersonationCheck(machines, hosts).checkSharedHosts();
+        addSharedHosts(hosts);
+        for (Machine machine : machines) {
+            if (!machine.identity().isMember() && !machine.hosts().containsAll(hosts)) {
+                issueCertificate(
+                        machine.name(), false, machine.identity().namePatterns(), machine.hosts(), DEFAULT_VALIDITY);
+            }
+        }
     }
 
     /** Returns the trusted CAs, oldest first. */
@@ -214,13 +239,16 @@ public final class CredentialsDirectory {
         }
     }
 
+    private static X509Certificate readCertificate(Path file) {
+        return CertificateAuthority.readFile(file).parseCertificates().getFirst();
+    }
+
     private static Optional<Machine> readMachine(Path directory) {
         Path file = directory.resolve(Credentials.CERTIFICATE_FILE);
         if (!Files.exists(file)) {
             return Optional.empty();
         }
-        X509Certificate certificate =
-                CertificateAuthority.readFile(file).parseCertificates().getFirst();
+        X509Certificate certificate = readCertificate(file);
         MachineIdentity identity = MachineIdentity.findIdentity(certificate);
         if (identity == null) {
             throw new ToolException("%s names no storage node or ledger member".formatted(file));

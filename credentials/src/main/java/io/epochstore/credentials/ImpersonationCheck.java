@@ -32,6 +32,13 @@ record ImpersonationCheck(List<Machine> otherMachines, List<String> sharedHosts)
         }
     }
 
+    /** Throws {@link IllegalArgumentException} if a shared host covers the host of a ledger member. */
+    void checkSharedHosts() {
+        otherMachines.stream()
+                .filter(other -> other.identity().isMember())
+                .forEach(member -> checkHosts(sharedHosts, member.hosts()));
+    }
+
     /**
      * A browser checks only the host before it sends the admin token. One storage machine may still name a member's host
      * exactly, since the two may run on the same machine.

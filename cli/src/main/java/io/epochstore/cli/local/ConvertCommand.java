@@ -2,9 +2,11 @@ package io.epochstore.cli.local;
 
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Parsers;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.credentials.Machine;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.storage.StateFile;
@@ -63,23 +65,54 @@ final class ConvertCommand implements Callable<Integer> {
         List<Endpoint> nodes = backupFile == null
                 ? List.of()
                 : StateFile.readState(backupFile).map().listEndpoints();
-        credentials.convertFromVersion1(hostOption.hosts);
+        credentials.convertFromVersion1();
+        // The members are first, so that a shared host that covers one is refused before it is stored.
         members.forEach(
                 member -> issueIfAbsent(credentials, member.name(), true, List.of(member.name()), member.host()));
+        credentials.shareHosts(hostOption.hosts);
         nodes.stream()
                 .collect(Collectors.groupingBy(Endpoint::host, Collectors.mapping(Endpoint::name, Collectors.toList())))
-                .forEach((host, names) -> issueIfAbsent(credentials, host, false, names, host));
-        int machineCount = credentials.listMachines().size();
+                .forEach((host, names) ->
+                        issueIfAbsent(credentials, selectStorageName(credentials, host), false, names, host));
+        Output output = Objects.requireNonNull(parent).output;
+        List<Machine> machines = credentials.listMachines();
         Path machinesDirectory = credentials.getMachinesDirectory();
-        Objects.requireNonNull(parent)
-                .output
-                .printResult(
-                        Map.of("machines_dir", machinesDirectory.toString(), "machine_count", machineCount),
-                        () -> isLocal
-                                ? "Converted. Run `epochstore cluster start`."
-                                : "Converted; %s has %d machine(s). Run `epochstore credentials issue` for any other, and replace each machine's credentials by its directory."
-                                        .formatted(machinesDirectory, machineCount));
+        List<String> droppedHosts = credentials.listVersion1Hosts().stream()
+                .filter(host -> !isLocal
+                        && machines.stream()
+                                .noneMatch(machine -> machine.hosts().contains(host)))
+                .toList();
+        output.printResult(
+                Map.of(
+                        "machines_dir",
+                        machinesDirectory.toString(),
+                        "machine_count",
+                        machines.size(),
+                        "dropped_hosts",
+                        droppedHosts),
+                () -> isLocal
+                        ? "Converted. Run `epochstore cluster start`."
+                        : describeNextSteps(machinesDirectory, machines.size(), droppedHosts));
         return 0;
+    }
+
+    private static String describeNextSteps(Path machinesDirectory, int machineCount, List<String> droppedHosts) {
+        String steps =
+                "Converted; %s has %d machine(s). Run `epochstore credentials issue` for any other, and replace each machine's credentials by its directory."
+                        .formatted(machinesDirectory, machineCount);
+        return droppedHosts.isEmpty()
+                ? steps
+                : "%s%nNo certificate has the former hosts %s. If HTTPS clients use one, repeat this with --host for a name of all storage machines, or run `credentials issue` for one machine's."
+                        .formatted(steps, droppedHosts);
+    }
+
+    /** Returns the name of the directory for the nodes at {@code host}, which a ledger member may be named after. */
+    private static String selectStorageName(CredentialsDirectory credentials, String host) {
+        boolean isMemberName = credentials
+                .findMachine(host)
+                .filter(machine -> machine.identity().isMember())
+                .isPresent();
+        return isMemberName ? host + "-storage" : host;
     }
 
     private static void issueIfAbsent(

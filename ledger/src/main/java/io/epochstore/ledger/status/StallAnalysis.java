@@ -63,7 +63,8 @@ final class StallAnalysis {
 
     void checkPartitions(List<Integer> partitions, OperationType type) {
         List<Integer> unresponsiveIds = map.nodes().stream()
-                .filter(node -> node.canJoinSet() && !observation.getNode(node.id()).isResponsive())
+                .filter(node ->
+                        node.canJoinSet() && !observation.getNode(node.id()).isResponsive())
                 .map(NodeInfo::id)
                 .toList();
         Blocker.Code shortage = selectShortageCode(layout.listAvailableIds().length, unresponsiveIds.size());

@@ -1,10 +1,20 @@
 package io.epochstore.acceptance.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.message.LedgerRequest;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Settings;
 import io.epochstore.credentials.CredentialsDirectory;
+import io.epochstore.credentials.Machine;
+import io.epochstore.ledger.raft.storage.StateFile;
+import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.net.security.Credentials;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
@@ -12,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,6 +94,62 @@ class CredentialsCommandTest {
             assertThat(member.getAuthorizer().getRoles(adminToken)).contains(Role.ADMIN);
             assertThat(member.getAuthorizer().getRoles("own-token")).containsExactly(Role.READ);
         }
+    }
+
+    @Test
+    void conversionReportsDroppedHostsAndCanBeRepeatedToAddThem() throws IOException {
+        runCommand("create").assertSuccess();
+        var secrets = new CredentialsDirectory(directory);
+        runCommand("issue", "--host=old,*.example.com,blobs.example.com").assertSuccess();
+        Files.move(
+                secrets.getMachineDirectory("old").resolve(Credentials.CERTIFICATE_FILE),
+                directory.resolve("server").resolve(Credentials.CERTIFICATE_FILE));
+        runCommand("issue", "--host=store-1.example.com").assertSuccess();
+        String members = "--ledger=ledger-1=ledger-1.example.com:7400";
+
+        runCommand("convert", members, "--host=*.example.com").assertFailure(2, "admin token");
+        assertThat(listDroppedHosts(members)).containsExactly("old", "*.example.com", "blobs.example.com");
+        assertThat(listDroppedHosts("--host=blobs.example.com")).containsExactly("old", "*.example.com");
+
+        assertThat(secrets.findMachine("store-1.example.com").orElseThrow().hosts())
+                .containsExactly("store-1.example.com", "blobs.example.com");
+    }
+
+    @Test
+    void conversionSeparatesAMemberFromTheNodesOfTheHostThatItIsNamedAfter() throws IOException {
+        runCommand("create").assertSuccess();
+        Path backupFile = directory.resolve("ledger.backup");
+        StateFile.writeState(backupFile, createStateWithNode(new Endpoint("node-1", "alpha", 7411)));
+
+        runCommand("convert", "--ledger=alpha=alpha:7400", "--backup=" + backupFile)
+                .assertSuccess();
+
+        assertThat(new CredentialsDirectory(directory).listMachines())
+                .extracting(Machine::name, machine -> machine.identity().namePatterns(), Machine::hosts)
+                .containsExactly(
+                        tuple("alpha", List.of("alpha"), List.of("alpha")),
+                        tuple("alpha-storage", List.of("node-1"), List.of("alpha")));
+    }
+
+    private static LedgerState createStateWithNode(Endpoint endpoint) {
+        UUID clusterId = UUID.randomUUID();
+        var profile = new NodeProfile(endpoint, "https://" + endpoint.host(), "rack-1", endpoint.host(), 1L << 30);
+        var request = new LedgerRequest.Register(clusterId, profile, UUID.randomUUID(), UUID.randomUUID(), 0);
+        LedgerState state = StateMachine.applyCommand(
+                        LedgerState.EMPTY, new Command.Initialize(0, clusterId, 8, Settings.DEFAULTS))
+                .state();
+        return StateMachine.applyCommand(state, new Command.RegisterNodes(0, List.of(request)))
+                .state();
+    }
+
+    private List<String> listDroppedHosts(String option) {
+        CommandResult result = runCommand("convert", option, "--json");
+        result.assertSuccess();
+        return result.parseJson()
+                .path("dropped_hosts")
+                .valueStream()
+                .map(host -> host.asString())
+                .toList();
     }
 
     private CommandResult runCommand(String command, String... arguments) {
