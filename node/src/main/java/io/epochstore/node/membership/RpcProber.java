@@ -1,5 +1,8 @@
 package io.epochstore.node.membership;
 
+import io.epochstore.core.message.ErrorCode;
+
+
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.ProbeAck;
@@ -111,6 +114,9 @@ final class RpcProber {
     private void handleResponse(Endpoint endpoint, Member member, Response response) {
         if (!(response instanceof ProbeAck ack)) {
             member.rpcSentSequence = 0;
+            if (response instanceof Response.Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
+                member.setKey(null); // A node whose certificate is revoked must not continue through a relay.
+            }
             context.loop().schedule(FAILURE_BACKOFF_NANOS, () -> {
                 member.isBusy = false;
                 sendTask.requestRun();
