@@ -30,3 +30,47 @@ them per member makes some rounds unable to reach a majority, so those would hav
 The code has no rounds. Probes are numbered, each member has at most one in flight, and a waiter completes when a majority
 has answered a number above any that existed when it arrived. A write waits for at most one spacing interval or round trip,
 and then one more round trip.
+
+That pipeline is now the RPC path, which renews the lease and is the fallback.
+
+## Datagrams and relays
+
+The members can answer about 40,000 probes a second each, so at 1,000 nodes each node could probe only every 15 ms. And with one
+probe in flight on TCP, a lost segment silenced a member for a retransmission timeout.
+
+| Option | Result |
+|---|---|
+| RPC, spaced by the members | Up to 15 ms of waiting at 1,000 nodes |
+| Datagrams from every node, several in flight | Tolerates loss. But 200 writes a second on each node are 120,000 datagrams a second at each member, or the same 15 ms. It is what small clusters run, since each node is its own relay |
+| Relays that the nodes trust, or the gossip key alone | Not built: any node could answer for a member |
+| Relays, with one signature over a Merkle tree of nonces | Not built: a signature check for each answer costs more than the write |
+| Relays, with an HMAC for each probe | Chosen. The member's cost for each probe is one HMAC, and its datagrams depend only on the number of relays |
+
+The nonce is random, since a relay could obtain the answers to a counter in advance. A datagram has no room for the membership, so a member
+discards its keys when that changes. A valid tag then confirms the membership that came with the key.
+
+`MajorityCheckTest`, in simulated time, with 5 members and 200 checks a second on each node. The wait is beyond the round trips:
+
+| Case | Wait: p99, maximum | Datagrams a second at a member |
+|---|---|---|
+| RPC, 30 nodes with the rate scaled down | 14.8, 15.0 ms | |
+| Relays, 1,000 nodes | 2.4, 2.8 ms | 31,100 |
+| The same with 1% loss at the members | 2.4, 12.7 ms | 40,900 |
+
+Real processes: 6 nodes, 5 members, TLS, 1,000 PUTs a second to tmpfs, and loss by nftables at the members' ports. Three alternating runs on a machine
+whose other work kept it overloaded, which decides the figures without loss:
+
+| PUT p50; p99 in ms | No loss | 1% loss |
+|---|---|---|
+| RPC | 0.9, 1.3, 3.2; 1.7, 7.7, 49 | 26, 36, 44; 146, 158, 164 |
+| Datagrams | 0.9, 5.2, 2.4; 4.2, 32, 39 | 1.1, 2.9, 2.7; 9.5, 22, 18 |
+
+The nodes used up to 30% more CPU time with datagrams at this low rate, where most probes serve one write. That was not profiled. Nothing was measured
+on 1,000 real nodes.
+
+What failed:
+
+- The relays' spacing first grew with the number of members in a batch. Loss adds a spare member, and so raised the p99 by itself. The number of
+  relays now allows for that member.
+- Failover first tried only the planned relays. With two relays, cutting both from the members stopped the writes of every other cut node.
+- A node with a revoked certificate could have continued through a relay. It now drops a key when the member refuses it.

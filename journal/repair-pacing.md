@@ -64,3 +64,20 @@ A node without clients, or one that restores a second copy, uses its whole budge
 After a plan's epoch the leader pauses for 0.5 ms per node, because every node pays for each epoch.
 Decisions about health are spaced likewise. Sync reports make at most two epochs a second. While nodes refuse a write's retry
 as stale too, the leader pauses after each of those epochs for twice the retry's time, and at most 3 s.
+
+## A full network
+
+Service times and the loop's delay do not show a queue in the network, so the rate grew until 16 chunks stood in it. A node now pings its source
+up to every 20 ms while it repairs under load. If most pings of a window are 5 ms above that source's shortest, the rate becomes a share of what arrived.
+A share of the previous rate would compound for as long as the queue drains.
+
+`SharedLinkTest` is a model: one first-in, first-out link, of which clients use a constant half.
+
+| Share; growth for each window | 1 Gbit/s: use of the rest; clients' p99 delay | 10 Gbit/s |
+|---|---|---|
+| No backoff | 100%; 268 ms | 100%; 27 ms |
+| 0.8; 1.05 | 93%; 18 ms | 94%; 15 ms |
+| 0.7; 1.03 (chosen) | 88%; 15 ms | 89%; 9 ms |
+| 0.6; 1.02 | 81%; 13 ms | 82%; 8 ms |
+
+One chunk takes 8 ms at 1 Gbit/s, which bounds the gain. The use of a disk's or a processor's spare capacity was not measured.

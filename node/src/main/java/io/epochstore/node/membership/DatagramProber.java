@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ final class DatagramProber implements ProbeRelay.Link {
 
     private static final long FAILED_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final int NO_RELAY = -1;
+
     private record SentProbe(Probe probe, long sequence, int relayId) {}
 
     private final NodeContext context;
@@ -52,7 +55,10 @@ final class DatagramProber implements ProbeRelay.Link {
     private long resolvedSequence;
 
     private int failureCount;
-    private int failoverRelayId;
+
+    /** Stays after the failover has ended, so that the next one begins with a relay that has worked. */
+    private int failoverRelayId = NO_RELAY;
+
     private long failoverEndNanos;
 
     DatagramProber(
@@ -189,13 +195,27 @@ final class DatagramProber implements ProbeRelay.Link {
         }
         resolvedSequence = sentSequence;
         failureCount = Math.min(failureCount + 1, MAX_FAILURE_COUNT);
-        List<Integer> candidateIds = getPlan().relayIds().stream()
-                .filter(nodeId -> nodeId != sent.relayId && !context.suspicion().isSuspected(nodeId))
-                .toList();
-        if (!candidateIds.isEmpty()) {
-            failoverRelayId = candidateIds.get(context.loop().getRandom().nextInt(candidateIds.size()));
-            failoverEndNanos = context.loop().readNanos() + FAILOVER_NANOS;
+        if (failoverRelayId == NO_RELAY || failoverRelayId == sent.relayId || !isCandidate(failoverRelayId)) {
+            failoverRelayId = drawFailoverRelayId(sent.relayId);
         }
+        failoverEndNanos = context.loop().readNanos() + FAILOVER_NANOS;
         listener.handleDatagramTimeout();
+    }
+
+    /** Prefers the planned relays, which keeps the members' rate. They may all be cut off too, so a repeated failure tries any node. */
+    private int drawFailoverRelayId(int failedRelayId) {
+        Stream<Integer> nodeIds = failureCount == 1
+                ? getPlan().relayIds().stream()
+                : context.view().getMap().nodes().stream().map(NodeInfo::id);
+        List<Integer> candidateIds = nodeIds.filter(nodeId -> nodeId != failedRelayId && isCandidate(nodeId))
+                .toList();
+        return candidateIds.isEmpty()
+                ? failedRelayId
+                : candidateIds.get(context.loop().getRandom().nextInt(candidateIds.size()));
+    }
+
+    private boolean isCandidate(int nodeId) {
+        NodeInfo node = context.view().getMap().findNode(nodeId);
+        return node != null && RelayPlan.canRelay(node) && !context.suspicion().isSuspected(nodeId);
     }
 }

@@ -25,9 +25,13 @@ record RelayPlan(List<Integer> relayIds, int ownRelayId, long spacingNanos) {
 
     private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    static boolean canRelay(NodeInfo node) {
+        return node.health() == NodeHealth.UP && node.state() != NodeState.RETIRED;
+    }
+
     static RelayPlan computePlan(ClusterMap map, int ownId, int memberCount) {
         List<Integer> nodeIds = map.nodes().stream()
-                .filter(node -> node.health() == NodeHealth.UP && node.state() != NodeState.RETIRED)
+                .filter(RelayPlan::canRelay)
                 .map(NodeInfo::id)
                 .toList();
         long memberRate = Math.max(1, map.settings().getValue(Setting.MAJORITY_PROBE_RATE));

@@ -1,8 +1,6 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.message.ErrorCode;
-
-
 import io.epochstore.core.message.LedgerRequest.ProbeMajority;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.ProbeAck;

@@ -24,7 +24,9 @@ import io.epochstore.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -117,6 +119,27 @@ class MajorityCheckTest {
 
         assertThat(failures).isEmpty();
         assertThat(getLatencyNanos(1)).isLessThan(100_000_000);
+    }
+
+    @Test
+    void otherNodesTakeOverIfNoPlannedRelayReachesTheMembers() {
+        Set<Endpoint> relays = new LinkedHashSet<>();
+        Runnable endRecording = environment.addFilter((source, target, message) -> {
+            if (message instanceof byte[] && members.contains(target)) {
+                relays.add(source);
+            }
+            return false;
+        });
+        runEpochReads();
+        endRecording.run();
+        assertThat(relays).isNotEmpty().hasSizeLessThan(NODE_COUNT / 2);
+
+        environment.network.partition(relays, members);
+        for (int second = 0; second < 4; second++) {
+            runEpochReads();
+            assertThat(failures).isEmpty();
+            assertThat(getLatencyNanos(1)).isLessThan(500_000_000);
+        }
     }
 
     @Test

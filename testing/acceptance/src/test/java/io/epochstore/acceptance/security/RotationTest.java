@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -129,6 +130,10 @@ class RotationTest {
                 "the end of its heartbeats",
                 TIMEOUT,
                 () -> listCheckedNames("NODE_SILENT").contains("node-4"));
+        Polling.waitUntil(
+                "node-4 to refuse writes, although it could still probe through its peers",
+                TIMEOUT,
+                () -> readLog("node-4").contains("refusing writes"));
 
         // Its peers suspect it only once they refuse its gossip key.
         for (String step : ROTATION_STEPS) {
@@ -141,6 +146,10 @@ class RotationTest {
                 TIMEOUT,
                 () -> admin.findNode("node-4").orElseThrow().health() == NodeHealth.DOWN);
         stopLoadAndAssertNoErrors();
+    }
+
+    private String readLog(String name) {
+        return Assertions.contentOf(cluster.getLogFile(name).toFile());
     }
 
     /** Returns what probes a member over one connection, with the present credentials of {@code name}. */
