@@ -66,6 +66,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             ReadQuery query,
             @Nullable Peer preferredHolder,
             BiConsumer<GetResult, @Nullable Peer> callback) {
+        context.router.getHedgePolicy().recordReadStart();
         boolean isHot = (query instanceof ReadQuery.Inline || query instanceof ReadQuery.FirstChunk)
                 && context.recentReads.recordRead(query.digest());
         if (isHot && query instanceof ReadQuery.Inline) {
@@ -205,7 +206,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             boolean mayHedge = trafficClass == TrafficClass.SMALL_READ
                     || askedSeedCount < context.router.listSeeds().size();
             if (!isHedge || (mayHedge && context.router.getHedgePolicy().tryAcquireHedge())) {
-                askSeeds();
+                askSeeds(isHedge ? 1 : MAX_SEEDS_PER_TICK);
             }
         }
     }
@@ -279,13 +280,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     /** A seed may hold the blob even if the map is stale or missing. Its "absent" proves nothing. */
-    private void askSeeds() {
+    private void askSeeds(int maxCount) {
         List<Peer> seeds = context.router.listSeeds();
         // Without a cover or a ledger majority every miss runs until its deadline, and must not multiply the load.
         if (askedSeedCount >= seeds.size() && answers != null && answers.countAnswers(Answer.ABSENT) > 0) {
             return;
         }
-        for (int count = Math.min(seeds.size(), MAX_SEEDS_PER_TICK); count > 0; count--) {
+        for (int count = Math.min(seeds.size(), maxCount); count > 0; count--) {
             Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
             if (seed.getWindow(trafficClass).isFull()) {
                 continue;

@@ -13,16 +13,23 @@ public final class HedgePolicy {
     private static final int MAX_CREDITS = 100 * READS_PER_HEDGE;
 
     /**
-     * Time earns credits too, for 50 hedges a second. Otherwise a client whose few reads all wait for the budget would never
+     * Time earns credits too, for up to 50 hedges a second. Otherwise a client whose few reads all wait for the budget would never
      * earn any. See {@code journal/restart-overload.md}.
      */
     private static final long NANOS_PER_CREDIT = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /**
+     * A client gets this share of those credits in any case, and the rest only up to one for each read that it starts. Otherwise
+     * 10,000 slow clients would add 500,000 requests a second to an overloaded cluster. See {@code journal/scale.md}.
+     */
+    private static final int UNCONDITIONAL_CREDIT_DIVISOR = 10;
 
     private final EventLoop loop;
     private long meanLatencyNanos;
     private int sampleCount;
     private long credits = MAX_CREDITS;
     private long creditedUntilNanos;
+    private long unusedReadCount;
 
     HedgePolicy(EventLoop loop) {
         this.loop = loop;
@@ -33,11 +40,18 @@ public final class HedgePolicy {
         return Math.clamp(DELAY_PER_MEAN_LATENCY * meanLatencyNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     }
 
+    public void recordReadStart() {
+        unusedReadCount = Math.min(unusedReadCount + 1, MAX_CREDITS);
+    }
+
     /** Returns whether the budget permits one more hedge, and charges it if so. */
     public boolean tryAcquireHedge() {
-        long earnedCredits = (loop.readNanos() - creditedUntilNanos) / NANOS_PER_CREDIT;
-        creditedUntilNanos += earnedCredits * NANOS_PER_CREDIT;
-        addCredits(earnedCredits);
+        long intervalNanos = UNCONDITIONAL_CREDIT_DIVISOR * NANOS_PER_CREDIT;
+        long intervalCount = (loop.readNanos() - creditedUntilNanos) / intervalNanos;
+        creditedUntilNanos += intervalCount * intervalNanos;
+        long readCredits = Math.min(unusedReadCount, (UNCONDITIONAL_CREDIT_DIVISOR - 1) * intervalCount);
+        unusedReadCount -= readCredits;
+        addCredits(intervalCount + readCredits);
         if (credits < READS_PER_HEDGE) {
             return false;
         }
