@@ -1,6 +1,6 @@
 # What broke between 12 and 1,000 nodes
 
-docs/scale.md has the machines and the current figures. There were two short series of runs on separate machines, so most changes went in
+docs/scale.md has the machines and the current figures. There were three short series of runs on separate machines, so most changes went in
 together and no comparison there was repeated three times. A gain that was not isolated is marked as such.
 
 ## First series
@@ -171,8 +171,81 @@ did not recover in the one to four minutes that each attempt ran.
 
 The changes stay, but **they did not fix it**. With 4 nodes a machine, the first placement was followed by 20 epochs, against 67 before.
 
+## Third series: TLS and separate clients
+
+Each run was made once. Storage machines lost 0.1 to 0.36 of their 2 cores to other guests under load, and saturated generators 0.7 of 4.
+The full tables of the second series are in the version of docs/scale.md at commit `7617607`.
+
+### The generator
+
+An instance keeps its thread, histograms and schedule, and sends each operation to a random one of its clients. A separate client costs the generator about
+280 µs an operation there, against 130 µs for a shared one, and a 4-core machine completes 1,100 to 1,700 handshakes a second.
+
+The first rehearsal (24 nodes on 7 machines, 3,000 clients on 2 generator machines, 14,000 ops/s) collapsed to 5,898 ops/s, with the generators
+at their handshake limit. Their read path was not compiled yet, and a new client's mean latency began at 0, so it hedged its first reads after 2 ms. Now the clients read a
+sample before the warm-up, and the first samples count in full. With 104 clients and 4,700 ops/s a machine, against 240 nodes, a generator used 1.9 cores, and 2.7 during events.
+
+### `fleet.json` with 10,176 clients
+
+192 generators ran on 96 machines, since a process could open only 20,000 files. The preload of 10 million blobs succeeded. The load failed from the first second
+of the warm-up to its end, before any fault.
+
+| Outcome | Operations | Evidence of the cause |
+|---|---|---|
+| Shed by the generator | 90.0 million | Generator machines were 80% busy and lost 18% to other guests; loops lagged by up to 17 s |
+| Timed out, undecided or late | 25.4 million | The bare round trip on the same links had a median of 43 ms to 2 s, and a p99 over 2 s, in every window |
+| `NO_QUORUM` | 82,087 | Not examined separately |
+
+These are causes by class, not for each operation. Of 3,699 sampled failures that began in the first second, 2,208 name one blob, and 1,104 one node. By the
+workload's distribution the most popular blob has about 14,000 reads/s. The busiest storage machine sent 81,000 segments a second, against a mean of 35,000.
+Clients made 52 million failovers and 37 million write retries for 22 million successes, and a generator machine opened 800 to 4,200 connections a second.
+
+A tenth of the cluster at the same load for each node and client does not collapse, which points to the popular blob as the trigger. We had expected its replicas to cope,
+since nodes had served 55,000 reads/s to a few instances. But separate clients share no packets or system calls.
+
+Reading the client showed an amplifier. Time earned each client 50 hedges a second, and each hedge to the seeds was 4 requests. That is small for a busy instance,
+but up to 200 requests a second for a client with 45 operations. Now a client earns 5 a second plus one for every 10 reads that it starts, up to the same 50, and a hedge asks one seed.
+**This has not run at 240 machines.**
+
+| 24 machines, 1,000 clients, 45,000 ops/s, the events in 60 s | Build of the 240-machine run | Later build, with that limit and the other changes of the interval |
+|---|---|---|
+| Failed; permitted | 0; 340 | 225; 810 |
+| GET and PUT p99 of the first window | 35 and 34 ms | 31 and 32 ms |
+| Of the worst window | 885 and 1,384 ms | 791 and 2,572 ms |
+| Retire of the dead node accepted, after a declared loss | 40 s | 75 s |
+
+The later run was worse. 223 of its failures began between 34 and 52 s, while the restarted node and one other logged failed majority checks for up to 5.7 s.
+Its late retire also delayed the maintenance, so two nodes were killed outside it. Why the checks failed is not established, nor whether the builds or chance made the difference.
+
+### 16 JVMs on 2 cores
+
+| Build, with TLS | For each machine, a second | Writes that succeeded | Unsettled partitions |
+|---|---|---|---|
+| Gossip follows its round trip; the silence timeout grows | 10 to 38 datagrams; 160 to 230 connections opened | None in 172 s | 43,980 |
+| Also 4 bulk handshakes at a time, and no immediate pulls of empty partitions | 80 to 110 datagrams; 40 to 56 connections | 10 to 31 of 40 | 13,260 at 133 s |
+C1_JOURNAL
+
+In the first, each node began about 320 handshakes after the first placement, and they timed out together. In the second, three machines' threads had used
+about 120 s for compilers, 80 s for event loops and 50 s for TLS and bulk sockets. Four machines had 100 of the 133 `DOWN` decisions, and each decision made an epoch for all 1,000 nodes.
+Scaling gossip by the number of suspects was rejected, since a real partition would then heal slowly.
+
+With 4 JVMs a machine, the cluster was writable 6 s after the last registration. The preload began a minute later and failed with `NO_QUORUM`. The machines were
+saturated, and compilers had used about 40% of the nodes' CPU time on the one that we examined. The run was not repeated.
+
+### The majority check with 1% loss
+
+24 nodes on 6 machines, with three periods of loss that alternated with periods without. The builds ran on different machines.
+
+| PUT p99 of the median 5 s window | Without loss | With loss | The six windows with loss |
+|---|---|---|---|
+| Probes over TCP | 68 ms | 110 ms | 115, 105, 109, 193, 105, 111 |
+| Datagrams | 80 ms | 67 ms | 208, 175, 65, 63, 59, 69 |
+
+GET p99 doubled too in the two bad windows with datagrams, so those were probably short of CPU. The nodes of a machine used 0.78 cores with datagrams, and 0.63 with TCP.
+
 ## Not tried
 
-- Slowing gossip's rechecks, relays and news by its health multiplier, which now slows only the first probe.
+- Serving a popular small blob from more than its three replicas.
+- Accepting a node's `DOWN` and `UP` less often while many nodes are overloaded.
 - Keeping the leader's connections to the nodes open, for the first admin call after a quiet minute.
 - Asking two members first in an existence check. By count, those checks are a sixth of the requests in `fleet.json`.
