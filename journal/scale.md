@@ -223,10 +223,11 @@ Its late retire also delayed the maintenance, so two nodes were killed outside i
 |---|---|---|---|
 | Gossip follows its round trip; the silence timeout grows | 10 to 38 datagrams; 160 to 230 connections opened | None in 172 s | 43,980 |
 | Also 4 bulk handshakes at a time, and no immediate pulls of empty partitions | 80 to 110 datagrams; 40 to 56 connections | 10 to 31 of 40 | 13,260 at 133 s |
-C1_JOURNAL
+| A later build, with `-XX:TieredStopAtLevel=1` | 80 to 120 datagrams; 41 to 60 connections | 9 rising to 36 of 40 | 11,507 at 120 s |
 
 In the first, each node began about 320 handshakes after the first placement, and they timed out together. In the second, three machines' threads had used
-about 120 s for compilers, 80 s for event loops and 50 s for TLS and bulk sockets. Four machines had 100 of the 133 `DOWN` decisions, and each decision made an epoch for all 1,000 nodes.
+about 120 s for compilers, 80 s for event loops and 50 s for TLS and bulk sockets. Four machines had 100 of the 128 `DOWN` decisions, and each decision made an epoch for all 1,000 nodes.
+Without the optimizing compiler, compilers used 41 s on one machine, but the machines stayed saturated. So gossip and reconnection are bounded, and **the target is still missed**.
 Scaling gossip by the number of suspects was rejected, since a real partition would then heal slowly.
 
 With 4 JVMs a machine, the cluster was writable 6 s after the last registration. The preload began a minute later and failed with `NO_QUORUM`. The machines were

@@ -36,6 +36,8 @@ class HedgePolicyTest {
     }
 
     private long acquireAllHedges() {
-        return Stream.generate(policy::tryAcquireHedge).takeWhile(isAcquired -> isAcquired).count();
+        return Stream.generate(policy::tryAcquireHedge)
+                .takeWhile(isAcquired -> isAcquired)
+                .count();
     }
 }
