@@ -59,3 +59,8 @@ refused, and the history would fork from the epochs that the nodes hold.
 age would otherwise convert different states. The released build wrote 600 simulator logs and 1,000 logs of 300 random commands; the new state machine gave
 the same snapshot after every entry of each. The random logs were needed because only 6 of 5,000 simulator runs declared the loss of a current set.
 26 logs are pinned in `Version1ReplayTest`. A set's declaration cannot be converted, since it does not say which members it meant; it is dropped, which can only withhold a cover.
+
+## A drain without a cover
+
+Only the retire of a silent node needed a cover. The independent check left blobs on one dead node, and drained that node and its peers. The requests were accepted and then
+blocked, so nothing was lost, but the fourth promise says that they are refused. A drain or retire now needs a cover of all of its partitions from the nodes that respond.

@@ -41,10 +41,9 @@ final class RemovalAdmission {
                 partition -> filter.isAssignedTo(state, partition)
                         || (type != OperationType.DRAIN && hasFormerHolder(partition)));
         List<Blocker> blockers = new ArrayList<>(findCopyBlockers(map, partitions, this::isCounted));
-        if (type == OperationType.RETIRE) {
-            findCoverBlocker().ifPresent(blockers::add);
-        }
         if (type != OperationType.MAINTENANCE) {
+            findCoverBlocker(partitions.stream().filter(this::needsCoverCheck).toList())
+                    .ifPresent(blockers::add);
             new CapacityCheck(state, nodeIds, evidence).findBlocker().ifPresent(blockers::add);
         }
         return List.copyOf(blockers);
@@ -64,21 +63,45 @@ final class RemovalAdmission {
                         && (nodeIds.contains(nodeId) || evidence.isDeficient(nodeId, partition)));
     }
 
-    /** A silent node hands nothing over, so the others must be able to prove that they have all of its blobs. */
-    private Optional<Blocker> findCoverBlocker() {
+    /** A partition with too few copies is already a blocker. Its cover matters only if the request names a silent node. */
+    private boolean needsCoverCheck(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        return SafetyCheck.countHolders(assignment, id -> isCounted(id, partition)) >= SafetyCheck.MIN_LIVE_COPIES
+                || assignment.listAssignedNodeIds().stream().anyMatch(id -> nodeIds.contains(id) && isSilent(id));
+    }
+
+    private boolean isSilent(int nodeId) {
+        return !evidence.hasResponded(map.getNode(nodeId))
+                && !map.getNode(nodeId).isLossDeclared();
+    }
+
+    /**
+     * A silent node hands nothing over, and may have the only copy of a blob if its peer's disk is old. So the responding nodes must
+     * be able to prove that they have all blobs of {@code affectedPartitions}.
+     */
+    private Optional<Blocker> findCoverBlocker(List<Integer> affectedPartitions) {
         IntPredicate hasResponded = id -> evidence.hasResponded(map.getNode(id));
-        List<Integer> silentIds = nodeIds.stream()
-                .filter(id -> !hasResponded.test(id) && !map.getNode(id).isLossDeclared())
-                .toList();
-        List<Integer> partitions = SafetyCheck.listUncoveredPartitions(state, silentIds, hasResponded);
+        List<Integer> partitions =
+                SafetyCheck.listUncoveredPartitions(state, listSilentNodeIds(affectedPartitions), hasResponded).stream()
+                        .filter(Set.copyOf(affectedPartitions)::contains)
+                        .toList();
         if (partitions.isEmpty()) {
             return Optional.empty();
         }
-        List<String> names = map.listNames(silentIds);
+        List<String> names = map.listNames(listSilentNodeIds(partitions));
         String message =
                 "%d partitions may have blobs whose only copy is on a node that does not respond; start %s and their peers, or declare_loss of those that are gone for good"
                         .formatted(partitions.size(), names);
         return Optional.of(Blocker.create(Blocker.Code.NO_COVER, message, names, partitions));
+    }
+
+    private List<Integer> listSilentNodeIds(List<Integer> partitions) {
+        return partitions.stream()
+                .flatMap(partition -> map.getAssignment(partition).listAssignedNodeIds().stream())
+                .distinct()
+                .filter(this::isSilent)
+                .sorted()
+                .toList();
     }
 
     /** Groups the partitions that have too few holders by the nodes that do not count, largest group first. */

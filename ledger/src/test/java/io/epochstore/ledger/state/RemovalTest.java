@@ -10,11 +10,13 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.LedgerRequest.SyncReport;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a retire needs besides live copies: a cover, the release of former holders, and space. */
@@ -33,6 +35,29 @@ class RemovalTest {
 
         fixture.runOperation(DECLARE_LOSS, first);
         fixture.runOperation(RETIRE, first);
+    }
+
+    @Test
+    void refusesToDrainAnyNodeOfAPartitionWhoseSilentMemberMayHaveTheOnlyCopy() {
+        fixture.setHealth(NodeHealth.DOWN, first);
+        fixture.restartNode(second);
+        fixture.runUntilIdle();
+        NodeInfo restarted = fixture.getNode(second);
+        List<SyncReport> uncoveredReports = IntStream.range(0, fixture.getMap().getPartitionCount())
+                .mapToObj(
+                        partition -> new SyncReport(partition, fixture.getMap().epoch(), false))
+                .toList();
+        fixture.applyCommand(new Command.ApplyReports(
+                0,
+                List.of(new Command.NodeReports(
+                        restarted.id(), restarted.incarnation(), uncoveredReports, List.of()))));
+
+        assertThat(listBlockerCodes(fixture, DRAIN, first)).containsExactly(Blocker.Code.NO_COVER);
+        assertThat(listBlockerCodes(fixture, DRAIN, second)).containsExactly(Blocker.Code.NO_COVER);
+        assertThat(listBlockerCodes(fixture, RETIRE, second)).containsExactly(Blocker.Code.NO_COVER);
+
+        fixture.setHealth(NodeHealth.UP, first);
+        fixture.runOperation(DRAIN, first);
     }
 
     @Test
