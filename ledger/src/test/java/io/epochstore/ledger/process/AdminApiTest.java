@@ -7,6 +7,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.admin.AdminApi;
 import io.epochstore.ledger.admin.AdminContext;
+import io.epochstore.ledger.state.RequestValidation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -237,6 +238,14 @@ class AdminApiTest {
                 assertThat(status == 401).as(route).isEqualTo(!isPublic);
             }
         }
+    }
+
+    @Test
+    void documentsTheLengthLimitsOfAnOperationRequest() {
+        assertThat(OpenApiDocument.getMaxLength("OperationRequest", "operator"))
+                .isEqualTo(RequestValidation.MAX_NAME_LENGTH);
+        assertThat(OpenApiDocument.getMaxLength("OperationRequest", "reason"))
+                .isEqualTo(RequestValidation.MAX_REASON_LENGTH);
     }
 
     @Test

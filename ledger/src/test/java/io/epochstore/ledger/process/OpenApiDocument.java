@@ -33,6 +33,11 @@ final class OpenApiDocument {
                 .toList();
     }
 
+    static int getMaxLength(String schemaName, String fieldName) {
+        return DOCUMENT.at("/components/schemas/%s/properties/%s/maxLength".formatted(schemaName, fieldName))
+                .asInt();
+    }
+
     /** Returns the route that serves the request, as {@link #listRoutes} does. */
     static String findRoute(String method, String path) {
         String request = method + " " + URI.create(path).getRawPath();
