@@ -65,3 +65,36 @@ socket write; the rest of the difference is unexplained. These runs already read
 
 - Slow readers that keep reconnecting start each time as fast ones, and can then delay other large reads. Small requests are not affected.
 - The delay that turns shedding on is the loop's. A slow disk shows only as memory in use, and as expired deadlines in the store's queues.
+
+## The rules in release 0.2.0
+
+A server decides on a request from its first 21 bytes.
+
+| Class | Past its deadline | While the server sheds load | Beyond its share of memory |
+|---|---|---|---|
+| Control | Served | Served | Served, up to 64 KiB in progress on a connection |
+| Query, write | `EXPIRED` | `OVERLOADED` | `OVERLOADED` |
+| Transfer of up to 66 KiB | `EXPIRED` | Served | `OVERLOADED` |
+| Request for a larger response | `EXPIRED` | Served | Waits while later requests pass it; `OVERLOADED` after half of its remaining time |
+| Frame above 66 KiB | `EXPIRED`, unless it is control | Served | Waits, and its connection is not read |
+
+**Deadlines.** Clocks need not agree. The server takes the smallest difference between its clock and the request's that it has seen on
+the connection, and counts any excess as the request's age. A caller sees `EXPIRED` as `TIMEOUT`. If it arrives before the deadline,
+the client's clock has stopped or run slow, and the client replaces the connection.
+
+**Shedding** begins when input has waited over 200 ms for the server's loop throughout 500 ms. It refuses requests that are older than
+200 ms or among a new connection's first, except one for each 100 ms on a connection, so that a quiet client loses none.
+
+**Memory.** An RPC server has a budget of 128 MiB. A request in progress counts as its own size, 2 KiB and the expected size of its
+response (16 KiB for `ReadInline`). A response counts until the kernel has taken it. Each connection has separate accounts for control
+requests, queries, small writes and large transfers. An account may hold half of the memory that is free for it, so N busy accounts get
+1/(N+2) each, and a client that needs less is served at once.
+
+| Accounts | May use |
+|---|---|
+| Small requests | All of the budget, and a quarter is theirs alone |
+| Large transfers | Five eighths |
+| Large transfers of slow clients, which need more than 1 to 2 s for a frame or for 1 MiB of responses | A quarter |
+
+While anything waits for memory or a slow client holds some, a large frame of a bulk lane stays in the kernel's socket buffer until it
+has arrived. Slow writers then take none of the budget.

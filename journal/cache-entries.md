@@ -28,7 +28,7 @@ Three details came from asking what a reader can observe:
 
 ## Measurements
 
-[Build caches](../docs/build-caches.md#speed) has the rates. The machine's load was about 35 on 32 cores, so they are noisy. Two thirds of the CPU time
+The rates are [below](#rates-in-release-020). The machine's load was about 35 on 32 cores, so they are noisy. Two thirds of the CPU time
 of a small write are in the kernel, which creates three files for it. A transfer has one chunk of 256 KiB in flight, so round trips bound a single
 large value. A window of chunks was not built, since compilers' caches move many values in parallel: 600 simultaneous writes and then reads of 3 MB through
 6 gateways all succeeded.
@@ -44,3 +44,16 @@ program is installed.
   evicted in the wrong order after a restart. The commit now sets the time itself.
 - The disk queue first counted 4 KiB for a lookup, while the RPC server reserves 18 KiB for it. On a stalled disk, a full queue would have taken all
   of the memory that blob requests need. It now counts the size of the response.
+
+## Rates in release 0.2.0
+
+One gateway of a local cluster of 6 nodes, without TLS, on one ext4 disk and 32 busy cores of an AMD EPYC machine. The ranges are of three
+runs of `curl --parallel --parallel-max 16 [-T FILE] "$url/cache/key[1-20000]"` on new keys, after a warm-up, with reads from the page cache.
+
+| Value | Writes | Reads | CPU of all nodes for a write; for a read |
+|---|---|---|---|
+| 1 KiB | 7,400 to 10,200/s | 11,200 to 13,000/s | 0.9 ms; 0.5 ms |
+| 100 KiB, 3,000 keys | 2,800 to 3,500/s | 4,800 to 6,800/s | 2.4 to 4.1 ms; 1.0 ms |
+| 64 MiB, 6 keys, one at a time | 87 to 145 MB/s | 242 to 294 MB/s | 1.0 to 1.7 s; 0.3 s |
+
+A silent node delays a download by 100 ms, and a write above 256 KiB by 1 s. A node hands entries over at up to 64 MiB/s.

@@ -63,3 +63,23 @@ noise. No operation failed or was wrong.
 
 In the same run, with a 256 MiB heap, a 512 MiB file took 6.4 s to put and 4.4 s to get, and a check of 100,000 absent digests
 took 249 to 524 ms. Both are far from their targets, and need a profile on a quiet machine.
+
+## The client under faults in release 0.2.0
+
+| Situation | The client |
+|---|---|
+| A newer epoch | Fetches the map, and repeats without resending content |
+| A slow read | Hedges after 3 times the mean latency (2 to 200 ms). Against responsive nodes, at most 1 read in 10 plus 5 to 50 a second for each thread, by its read rate, so a hot blob does not multiply its load |
+| A failed, silent or slow node | Reads and downloads avoid it until it answers promptly |
+| A node that only this client cannot reach | Goes through another node within about 0.3 s |
+| A slow third replica | Leaves copies to sync once 16 MiB or 1,024 writes wait |
+| A wrong checksum or digest | Orders a repair, and reads another replica |
+| An unproven miss | Asks `FAILED` members and former holders, and confirms its epoch. An existence check says "undecided" after 250 ms, so uploads continue |
+| No map, or no answer | Reads from the seeds |
+
+A read goes to one replica chosen by the digest, so that one node caches the blob. A blob read again within about 1,000 reads goes to the
+least busy replica, and concurrent reads share its content, but never a miss. Nothing is cached.
+
+A write has the timeout plus 1 s for each 4 MB, up to 8.4 s, without progress; a moving queue or a verifying replica is progress. A download
+has the timeout for each 1 MiB. A verified existence check has it for each 128 digests, a write's deadline for each blob above 64 KiB, and
+leaves the rest undecided after 8 timeouts.

@@ -72,3 +72,29 @@ thread 45 to 120 ms, of which the health check is under half. Each request first
 
 The slope of the free space is wrong during any move, since copies are added long before the old ones are reclaimed. Each node therefore
 counts its new copies and subtracts what it fetched for backfill and repair. The window is on the nodes, so it survives a member's restart.
+
+## Thresholds and costs in release 0.2.0
+
+`epochstore diagnostics` and `GET /v1/diagnostics` combine the reports that each node sends to every member every 2 s.
+
+**Slow nodes** fail the check `NODE_SLOW`. Slow means over 4 times the median node's value, and over the minimum, for 8 s:
+
+| Cause | Evidence | Minimum |
+|---|---|---|
+| `probes` | The round trip of a quarter of the peers' gossip probes. Two peers must agree, each of which reaches most other nodes promptly | 10 ms |
+| `reads`, `writes` | The node's median service time for small blobs, at 2 requests a second or more | 50 ms |
+
+The clients' p99 includes the wait in the node's socket. It is shown but names no node, since it also includes a slow client's own delay.
+A node that is paused 80% of the time is named after 7 to 9 s (3 to 240 nodes on one machine, cycles of 0.1 to 5 s).
+
+**Hot blobs and heavy clients** are estimated from samples of the last 10 s, and ranked by requests plus one per 16 KiB. At most 10 are listed,
+and none with a standard error above a third, so even traffic may list none.
+
+| Protocol | A client is an IP address and | One request is |
+|---|---|---|
+| `rpc` | Its process ID | An admitted message: a write counts at each replica, and a large blob for each chunk |
+| `http` | Its `User-Agent`; behind a proxy, the address is the proxy's | A response. Only `/cas/` paths count for a blob |
+| `grpc` | Its user agent | A call, or each blob of a batch |
+
+Names are not authenticated. Sampling costs 13 to 25 ns of CPU per RPC at 100,000 requests a second, and under 0.03% of a core at 700
+(a microbenchmark on AMD EPYC).

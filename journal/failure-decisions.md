@@ -21,3 +21,13 @@ thresholds have not been tuned on a fleet.
 When all three members of a set were declared lost, its first replacement created a P4 gate that only those three could
 open, so the partition never settled. Such a set now leaves no gate. The protocol model does not cover this exception: it
 relies on the operator's statement that the nodes are gone.
+
+## Timers and pings in release 0.2.0
+
+Every member gets the heartbeats and runs these timers, so only its own restart resets them, not an election. After its start, election
+or pause, it calls no node silent for 2 s. A newly registered node gets 2.5 s more, for [P1](../docs/protocol.md#rules)'s wait.
+
+Neither heartbeats nor gossip use the port that serves blobs. So every 2 s, each member asks a peer of each node to ping that port,
+and after a failure a peer in another rack. A fault between the member and a node therefore makes no node `DOWN`. A node without
+heartbeats is pinged directly, which shows whether its process runs. A member sends at most 100 of these requests a second, so above 200 nodes
+the interval grows.

@@ -14,3 +14,15 @@ The CPU time of an idle node's gossip has not been measured on its own.
 
 In `GossipTest`, on simulated time, an idle node sends 10 datagrams a second at 12 and at 1,000 nodes, and nodes in at
 least 3 racks report a killed node within 2 s.
+
+## Timing and format in release 0.2.0
+
+- **Probe.** About every 200 ms, a node pings one peer. After 150 ms it retries, also through 3 relays, and after 250 ms more it suspects the peer.
+  These times grow up to 4-fold while the node itself seems unhealthy, and up to 16-fold while the median round trip exceeds 50 ms.
+- **Spread.** Suspicions travel on probes, and to 3 random peers per period. The whole cluster rechecks a suspect up to about 100 times a second.
+- **Refute.** Only the suspect ends a suspicion, by answering with a higher generation number. A node whose disk has stalled or failed does not answer.
+- **Report.** A heartbeat names only the peers that its sender has itself failed to reach, so the ledger gets independent evidence. The
+  suspect first has 1.8 s to refute, or 0.3 s if three nodes have failed to reach it.
+
+An idle node sends 10 datagrams a second at any cluster size. A datagram has at most 1,350 bytes: the [cluster version](../docs/upgrades.md#versions), the cluster ID, the sender's node ID and generation,
+one message, and up to 32 rumors. A node drops another cluster's datagrams, and versions that it cannot read.

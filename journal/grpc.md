@@ -57,7 +57,7 @@ Checked with Bazel 9.0.0 through a proxy that cut each connection after 3 MB: a 
 ## Cost against HTTP
 
 The target was no more server CPU than HTTP for batched small blobs. `bench micro` starts a new cluster for each protocol, and on a saturated
-machine its rounds differed by up to a factor of two (`docs/grpc-api.md`): batched writes lost one round of three. To resolve the difference, the
+machine its rounds differed by up to a factor of two ([below](#runs-on-separate-clusters)): batched writes lost one round of three. To resolve the difference, the
 benchmark's drivers then took turns on one cluster of 4 nodes with TLS, in bursts of about a second, with 4 rounds of warm-up and 7 measured ones.
 Microseconds of server CPU for each blob, as median and range:
 
@@ -75,3 +75,20 @@ copies the content twice, where HTTP passes buffers on. Bazel uses only ByteStre
 
 Bazel 9 resolves the dependencies of its built-in module even for a workspace that uses none, and `--override_module` does not apply to it.
 `--override_repository=bazel_tools=` with an empty module does. The test's rules are therefore plain Starlark with their own platform.
+
+## Runs on separate clusters
+
+The CPU time of all servers, with TLS, for 4 nodes on 6 vCPUs of an AMD EPYC guest that other work saturated. The three runs alternated, and each
+figure is one run. Batches had up to 48 blobs.
+
+| Operation | gRPC, batches | gRPC, ByteStream | HTTP |
+|---|---|---|---|
+| Write 4 KiB, µs | 246; 224; 168 | 396; 224; 185 | 312; 175; 177 |
+| Read 4 KiB, µs | 56; 39; 32 | 84; 60; 41 | 64; 42; 44 |
+| Write 1 GiB, s | | 24; 21; 19 | 22; 17; 18 |
+| Read 1 GiB, s | | 9.3; 6.7; 5.2 | 4.6; 3.1; 3.7 |
+
+```sh
+bin/epochstore bench micro put get stream --protocol grpc --tls --nodes 4 --racks 4 --server-cpus 0-5 --instances 4 \
+  --concurrency 512 --preload 20000 --zipf 0 --warmup 15 --duration 6 --runs 1    # also grpc-stream and http
+```

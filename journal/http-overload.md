@@ -130,3 +130,28 @@ the CPUs and one disk here, which leaves little to overlap. Separate machines we
 Sync can bring a new blob to two replicas before the write's own delayed requests do, and both then report a duplicate. An exact answer
 needs the third replica's response, for which a write must not wait. The gateway answers 200 only if it sent no content, or had both
 responses within 100 ms. That makes a wrong 200 improbable, not impossible; both codes mean "saved".
+
+## Thresholds and budgets in release 0.2.0
+
+| Condition | The node |
+|---|---|
+| Requests have waited over 200 ms for 0.5 s | Serves the newest first, and sheds late small ones |
+| A request has waited for its `Epochstore-Timeout-Ms` header, or 10 s | Sheds it unstarted |
+| Small requests have waited over 10 ms for 0.1 s | Starts 10 TLS handshakes a second, taking client addresses in turn |
+| Memory is in use | Moves large transfers in blocks of 64 KiB |
+| A memory budget is 7/8 full | Sheds, and disconnects clients that have not moved 64 KiB in 2 s |
+
+| Budget | Share | Default |
+|---|---|---|
+| Small requests and unread responses | 1/8 | 128 MiB |
+| Large transfers and large JSON bodies | 3/8, at least 48 MiB | 384 MiB |
+| Chunks on their way to replicas | 1/12, at least 14 MiB a thread | 84 MiB |
+| Hot blobs | 1/8 in memory files, 1/32 in the heap | 160 MiB |
+
+A connection also holds its TLS session and one socket read. Small responses that are already being fetched can exceed their budget briefly.
+
+Beyond the connection limit, a further 1,024 connections get one health check, scrape or 503. Before a node closes a connection after an error, it
+discards input for up to 60 s, so that the response is not lost.
+
+A fast `PUT` above 2 MiB streams to the replicas. The node keeps the body until it is saved, so that it can replace a failed replica. Above 8 MiB, after 0.5 s or without memory, it uses
+`DATA_DIR/spool`, which needs that much free space plus 512 MiB.

@@ -54,3 +54,21 @@ With 2,000,000 ops/s offered to 3 nodes on 3 CPUs, the lasting goodput was 64/s 
 
 `GeneratorLagTest` failed once on a busy machine, with nothing shed. The HTTP driver blamed the backlog only for a call that made a single attempt, and calls with over
 10 ms left made two that failed at once. It now blames it whenever less than one attempt's timeout was left. The test is unchanged.
+
+## Shedding, events and coordination
+
+A generator that is behind schedule starts every operation late, until that lag makes one miss its 5 s. From then until it has
+caught up, it sheds those that are over 0.5 s late, so that the others can succeed. An HTTP instance treats the requests that wait
+for one of its 512 connections likewise. A shed operation counts as failed (`SHED`), and no fault permits that.
+
+An admin request is retried until it is accepted, and ends when its operation is done. An event that selects a label first
+waits for the earlier events of that label, but a fault waits only for the acceptance of a drain. The processes for `add`
+start before the preload. A local `partition` drops packets with nftables, so it needs root. HTTP ports stay open, and each
+HTTP client keeps to the nodes on its own side.
+
+Distributed generators never talk to each other. After its share of the preload, each writes a marker blob, and none starts before it has read all
+markers. Generator 0 sends the admin requests.
+
+`bench disk` shows whether one disk can take a workload's writes within the PUT limit. It has no network, store or reads. One thread
+for each node appends its share of the three copies to a file, and syncs it every 4 ms (`--commit-interval`). A PUT ends when two copies
+are synced, and a duplicate at once. The windows and the exit code are those of a workload run.

@@ -74,3 +74,16 @@ What failed:
   relays now allows for that member.
 - Failover first tried only the planned relays. With two relays, cutting both from the members stopped the writes of every other cut node.
 - A node with a revoked certificate could have continued through a relay. It now drops a key when the member refuses it.
+
+## The datagrams
+
+| Tag | Message | From, to | Content |
+|---|---|---|---|
+| 1 | `Probe` | Node, relay | Node ID, 128-bit nonce |
+| 2 | `Batch` | Relay, member | Up to 22 probes |
+| 3 | `BatchAnswer` | Member, relay | Epoch and log indexes; for each probe, the node's lowest write epoch and an HMAC-SHA256 of all that, with the key of its `ProbeAck` |
+| 4 | `MajorityAnswer` | Relay, node | A majority's answers to one probe |
+
+A node sends at most one probe a millisecond, and a relay one batch in up to 1.8 ms, or sooner if it is full. `majority_probe_rate` sets the number of
+relays: at the default, 72 with 3 members and 90 with 5. In a smaller cluster each node is its own. A batch goes to a bare majority, and
+for 10 s after a timeout to one member more. While datagrams fail, probes use RPC, at a spacing that the members set for the same rate.

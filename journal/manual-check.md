@@ -49,3 +49,40 @@ the links and anchors, and the class names, options and metrics that the pages n
 - `bin/test -pl simulator -am` failed once, in `MembershipTest.replacesADeadMemberAndRefusesAnAbsentOne`: the change of members was refused
   with Ratis's `NOPROGRESS`, whose timeout is 5 s. The machine's load average was 40, and the ledger's slowest tests took 3 to 4 times as long
   as in the first `bin/test`, where it passed. Alone it passed 6 of 6 times. A lack of CPU is the likely cause, but that is not proved.
+
+## The check of release 0.2.0
+
+The commands ran again at `2ee1f31e`, on 32 CPUs that other work loaded to an average of 15 to 130, so no latency here means anything. Each
+cluster had private network, mount and PID namespaces. The names and constants in the pages were compared with the source.
+
+| Pages | What ran | Result |
+|---|---|---|
+| README, command line, admin API, HTTP API, Java client, Git LFS, ccache, sccache | The examples, every `GET` route and the everyday subcommands, from the checkout and from the package | As documented |
+| Deployment, credentials | The package's installation; 3 members and 8 nodes with TLS on 7 addresses; renewal, each rotation and a revocation | A tree stayed readable after each step |
+| Runbooks, with TLS | Maintenance, patch, one disk by SIGHUP, dead nodes, a declared loss, member replacement, backup, recovery from a directory | The same |
+| Build caches | Git LFS and sccache with TLS; Gradle 9.3.1; Bazel through `BazelTest` | Hits |
+| Benchmark | Every `micro` mode, `disk`, `overload restart`, a distributed run with TLS, `--check` of each workload, `bench-hot-blob` and `bench-tree`, at a small scale | No wrong answer. `disk` and the distributed run missed their latency limits |
+| Benchmark | `churn.json` at 1,350 ops/s | Its preload failed as overloaded at a load average near 100. With 3,000 preloaded blobs, at about 20, it passed |
+| Tests | 12 seeds, a trace, `PartitionTest`, `DiskFormatGenerator`, the fuzzers, three modes of `StoreBenchmark`, `promtool`; `blackbox` `test` of one scenario, `local` (too short for a fault), `record` and `check` | Passed |
+| Soak | `bin/soak 20s` | Failed on growth: the medians of one node's threads were 44, 40 and 47. The page now says that a short run can |
+| Configuration | 102 variants of `server.conf`, `ledger.conf` and `failover.json`, as editors save them or with errors | 69 gave the expected result, and 33 a message with the line, key or value. None was misread |
+
+| Not run | Reason |
+|---|---|
+| `systemctl`, `sudo`, `ssh`, a remote `rsync`, `uuidgen`, mounting a disk | One machine without systemd. The units passed `systemd-analyze verify`, and their commands ran as the user `epochstore` |
+| A rolling upgrade | There is no later release. `upgrade status` and `commit` ran |
+| `credentials convert` | It needs a cluster of 0.1.0; see the [upgrade check](upgrade-check.md) |
+| The runbooks for full disks and a retired directory; Gradle and ccache with TLS; the dashboard in a browser | Not repeated |
+| `mvn install` | The local repository is shared; `deploy` to a directory ran |
+| All of `bin/test` and `.ci/run`, the other workloads and overload scenarios, `blackbox --load`, separate machines | Their duration or size |
+
+| Fault | Correction |
+|---|---|
+| Gradle's configuration had no effect without `--build-cache` | The page names it |
+| The runbook's `--host store-17` is refused with the example configuration, whose host is `store-17.example.com` | The full name |
+| The `rsync` loop uses a member's name as its host, and left the group unchanged | The page says so, and names the group |
+| The rolling upgrade omitted `train`; the limits of `--partitions` and `digests`, and the state `ENTERING_MAINTENANCE`, were missing | Added |
+| `openapi.json` permitted an `operator` of 256 characters, and the server 255 | 255, with a test |
+| `train` did not end within 112, 150 and 170 s at load averages of 60 to 130. It offers 3,300 operations a second for each visible CPU, up to 16, but got 1.4 cores. At about 20 it took 39 s on 4 CPUs | The page asks for idle CPUs. The load is unchanged |
+
+The manual lost a quarter of its words. Thresholds and formats that only a developer needs moved to the ends of their journal entries.

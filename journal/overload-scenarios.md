@@ -63,3 +63,25 @@ All three were fixed. Two remain:
   native restarts took 14.2 and 16.4 s with it, and 14.3 and 16.1 s without, alternating. Over HTTPS it was over 62 s against 38 s.
 - For about 10 s after a native surge, an operation costs the nodes up to twice the CPU time. Sync takes 5% and the compilers 7% then, which
   does not explain it. Page faults of the page cache take 20%, but 18% before the surge too.
+
+## The scenarios in full
+
+Small requests are for blobs of 4 KiB, with 1 PUT to 8 GETs, which are uniform over 20,000 blobs.
+Separate clients share only threads: each has its own loopback address, map, connections and TLS session cache.
+
+| Scenario | Load | Targets |
+|---|---|---|
+| `surge` | Closed loops at three concurrencies measure the peak rate of small requests. An open loop then offers half of it for 5 s, three times it for 15 s, and half of it for 7 s | Goodput is at least 90% of the peak, over the whole surge and over its last 10 s. In the 5 s that begin 2 s after the fall, latency is normal and nothing fails |
+| `restart` | 10,000 separate clients that can reach only one node each read a blob every 4 s, and repeat a failed read at once. The node is killed and started. The cluster has 16 partitions, since the generator holds 10,000 maps | The new process has answered every client within 10 s of the kill |
+| `uploads` | 100 separate clients start 1,000 uploads of 6 MiB at once; over HTTP each has its own connection. The best rate is the highest with 16 and with 64 uploads in progress | All are saved, at 80% of the best rate |
+| `slow` | 500 separate clients download and 500 upload blobs of 2 MiB, through a proxy that limits each connection to 32 KiB/s. Two other clients, with a CPU of their own, send 1,800 small requests a second | The small requests have normal latency. No request or transfer fails |
+| `bulk` | The same small requests, while 8 clients download blobs of 32 MiB at full speed, and then while they upload | The same |
+| Each | Every answer is checked, and every acknowledged blob is read back | No answer is wrong, no blob is lost, and no process exits. Every operation gets an answer or an error. No node's resident set exceeds 2 GiB. Nothing fails without the overload (`reference_errors`) |
+
+**Normal latency** means that the p99 of GETs and that of PUTs are each at most twice their baseline, or at most 5 ms. The surge's
+baseline is its first 5 s. The other baselines, and the peak, are measured before and after the overload, and the stricter figure counts.
+Goodput counts the correct answers that arrive in a period within 5 s of their intended start. A GET costs less than a PUT, so read it
+together with `put_goodput_percent_of_peak`, which has no target.
+
+Clients have their default timeouts, with two exceptions that get 3 minutes: the slow clients, and HTTP clients of large blobs. The report gives the
+cores that the servers and the generator used. If the generator used nearly all of its own, it was the limit.

@@ -95,3 +95,13 @@ Each pair ran side by side. In the second, a build shared their CPUs, and both w
   at a time from each thread. A preload failed that way with 11 servers on 3 CPUs at a load average of 60. The node's service time in
   each response would separate the two.
 - All windows start at their largest size. In Many, goodput was 6 to 31% of the offered rate for the 4 s in which they shrank.
+
+## The client's windows in release 0.2.0
+
+Each thread has four windows of 32 to 1,024 slots for each node: small and large reads, and writes up to 64 KiB and 1 MiB. A request takes one
+slot, plus one for each 16 KiB. A window halves in a round trip with failures or responses above 250 ms, and otherwise grows by half. A failed request keeps its slots for 50 ms, which paces retries. Small
+reads halve at 50 ms above the node's best, so that small writes keep their share. Existence checks and larger uploads have no window.
+
+Operations wait in the client, oldest first. While the oldest has under a fifth of its timeout left, the newest goes first, so an overload
+fails only the excess. After 2 s of that, operations fail at a tenth of their timeout, so that latency recovers soon. That ends after 1 s
+without a failure, or after 30 s.

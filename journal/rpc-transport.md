@@ -33,3 +33,51 @@ timers, where no read is in progress.
   first limit only pauses the connections that hold memory, and refusals start at twice that.
 - **Host names are not checked in TLS.** The CA is private to the cluster, and the handshake checks the node's name. The cost is
   that one node's key can impersonate any node, and that the CA must sign nothing else.
+
+## Messages and timeouts in release 0.2.0
+
+| Tag | Request | Response | Role | Class |
+|---|---|---|---|---|
+| 1 | `GetMap` | `MapUpdate` | read | Control |
+| 2 | `Ping` | `Pong` | read | Control |
+| 3 | `MemberCall` | `MemberResult` | member | Control |
+| 4 | `GetInventory` | `Inventory` | member | Control |
+| 5 | `RaiseMark` | `Mark` | member | Control |
+| 6 | `AnnounceMap` | `Done` | peer | Control |
+| 7 | `PingPeer` | `PeerPinged` | member | Control |
+| 8, 9 | `CheckUploadProgress`, `AbortUpload` | `Done` | write | Transfer |
+| 10 | `Read` | `Content`, `Absent` | read | Transfer |
+| 11 | `ReadInline` | `Content`, `Absent` | read | Query |
+| 12, 13 | `Put`, `Commit` | `Stored` | write | Write |
+| 14, 19 | `StageChunk`, `OpenUpload` | `UploadWindow` | write | Transfer |
+| 15 | `CheckDigests` | `Holdings` | read | Query |
+| 16 | `GetFreshEpoch` | `FreshEpoch` | read | Control |
+| 17 | `Forward` | `Saved`, `UploadWindow`, `Done` | write | Write |
+| 18 | `ReportDamage` | `Done` | read | Query |
+| 20 to 23 | `SyncRequest`s | `LogPages`, `Blobs`, `Done` | peer | Query; `FetchBlobs` is a transfer |
+
+A client that expects a large blob omits `ReadInline`.
+It reports a download above 4 MiB at its start and once a second. After `HotBlob` it sends its `Read`s, with `cachedBlobSize`, to further nodes.
+
+With write forwarding, the client wraps each of these writes in a `Forward` to one replica, which sends it to all live members
+and counts their acknowledgments. After any failure the client writes to each replica itself.
+
+A client pings a node that has been silent for 100 ms. After 150 ms more, or a failed connection, it pings it through two other nodes, each
+with a `Relay`. If one gets a prompt answer, all requests for that node go through it, until a direct ping succeeds again.
+
+At both ends, three socket threads for each event loop read, write and encrypt the bulk and upload lanes, except a client's plain-text bulk lane.
+The handshake's layout is the same in every version from 2. Version 1 lacks its four last fields and `INCOMPATIBLE_VERSION`, so such a client gets
+that message as `WRONG_TARGET`.
+
+| End | Condition | Effect |
+|---|---|---|
+| Client | 16,384 pending requests or 64 MiB unsent on a connection | New requests fail with `OVERLOADED` |
+| Client | Connecting fails, or takes 1 s | Requests fail at once during a backoff. It is random, between half and all of a limit that doubles from 10 to 200 ms |
+| Client | The handshake of a TLS connection fails | The same, with a limit that doubles from 200 ms to 2 s |
+| Client | Nothing is received for 1 s after a request timed out, or for 5 s during a TLS handshake. If that recurs within 30 s, for 4 s and then 16 s | The connection is replaced |
+| Server, as a client | 4 of its bulk connections have been in the TLS handshake for under 1 s | Further ones wait |
+| Client | No request for 60 s | The connection is closed |
+| Server | Less than an eighth of the budget is free, or slow clients exceed their quarter while other transfers wait | Connections that have needed 2 s for a frame or for 1 MiB of responses are closed |
+| Server | Any request waits for memory | The same, after 60 s |
+| Server | Incomplete small frames and the last reads of paused connections, which the budget does not cover, reach 128 MiB | A connection that adds to them is closed |
+| Server | No handshake in 10 s, no progress in 120 s, or 50,000 connections | The connection is closed |

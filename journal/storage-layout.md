@@ -6,7 +6,7 @@ A node takes up to 25,000 durable appends/s of mean 3 KB, holds 15 million blobs
 must serve 10 s after a crash. It also keeps a digest log per partition, whose positions peers use as cursors.
 
 All times below come from `StoreBenchmark` on a 32-vCPU guest that other work kept at a load average of 20 to 100.
-docs/storage.md has the current figures. Options without numbers were rejected on paper and not built.
+The [store benchmark](#store-benchmark) has the latest figures. Options without numbers were rejected on paper and not built.
 
 ## Blobs
 
@@ -75,7 +75,16 @@ present mean blob size. The ledger's reserve and its hysteresis for full nodes t
 
 ## Store benchmark
 
-[Storage](../docs/storage.md#measurements) has the command. The machine was a KVM guest with 32 AMD EPYC vCPUs and ext4 on a virtio disk. Other work shared both, at a load average of
+To measure the disk of an existing `DIRECTORY`, with JDK 25:
+
+```sh
+mvn -q -pl store -am test-compile org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath -Dmdep.outputFile=target/classpath
+"$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -Xmx1g \
+  -cp "store/target/classes:store/target/test-classes:$(cat store/target/classpath)" \
+  io.epochstore.store.StoreBenchmark DIRECTORY read duplicate:3000 bulk stream scale:15000000 append:12:10000
+```
+
+The machine was a KVM guest with 32 AMD EPYC vCPUs and ext4 on a virtio disk. Other work shared both, at a load average of
 20 to 100, so the times are pessimistic and vary widely. The table has every run.
 
 | Benchmark | Measures | Result |
@@ -91,3 +100,18 @@ present mean blob size. The ledger's reserve and its hysteresis for full nodes t
 
 With 6 million sparse `.blob` files on default ext4, 8 AMD EPYC vCPUs and an empty page cache, a killed node serves its first GET
 7 to 8 s after `cluster restart`, and took 11 to 16 s in a slow period of that guest.
+
+## Small files and reads in release 0.2.0
+
+Sizes are in bytes.
+
+- **Summary:** checksum (4), segment ID (4), bytes freed by hole punching (8); then each record's digest (32), sequence number (8), size (4) and offset (4).
+- **Mirrored file** (`.0` and `.1`, synced in turn): checksum (4), length (4), generation (8), value, padding. Identity and checkpoint are
+  [encoded records](../docs/wire-protocol.md#encoding) after a version byte. In a checkpoint, `0xff` precedes that byte; version 1 has neither.
+- **Commit range:** first sequence number (8), the one after the last (8), checksum (4).
+
+Hot blobs of up to 64 KiB are served from a cache of up to 32 MiB on the heap, so only the scrub finds damage to them.
+Cached content above 64 KiB is sent with `sendfile`, unless TLS is on. A node verifies the checksums of each disk read, except where the Java client
+verifies a large blob itself and reports a mismatch. A read-only file system still serves every blob.
+
+Outside Linux on x86-64 or AArch64, every disk read uses a thread pool, and no holes are punched.

@@ -94,3 +94,15 @@ priority: in a user's program on a busy machine it would cut transfers to a tent
 
 CI once reported a leaked, decrypted buffer in `TlsAcceptorTest`. 248 further runs did not reproduce it. Reading found one race that fits: Netty's loop
 drops a task that arrives as it ends, without rejecting it, and socket threads pass their buffers to the loop in such tasks. `TaskHandoff` releases them in that case.
+
+## Handshake limits and costs in release 0.2.0
+
+Each RPC or HTTPS port runs its TLS handshakes on one thread of its own, up to 4,096 at a time. The others wait, and client addresses take
+turns; while they wait, a handshake of over 3 s is closed. At most 16,384 connections are unfinished, with a ClientHello of up to 8 KiB each.
+With epoll, an HTTPS port drops the connection attempts of an address that has 1,024 connections waiting, or 4 while an overloaded gateway throttles handshakes, which it does after a burst of 256.
+It drops all attempts while 512 addresses wait, those of health checks too. The client's kernel repeats a dropped attempt after a second.
+A client resumes its session with a ticket, which is valid until the server restarts or reloads its certificate or CA. A resumed
+session has the certificates of the first one, and they are checked again.
+
+With BoringSSL, a handshake takes 1.3 ms of server CPU,
+and a 1 MiB read 2.1 ms instead of 0.8 ms ([an RPC server answering from memory](tls.md#method), on AMD EPYC). `epochstore bench micro get`, with and without `--tls`, measures a whole cluster.

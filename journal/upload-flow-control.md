@@ -67,3 +67,19 @@ A backlog as long as the timeout keeps the nodes saturated for that long after t
 have been late for 2 s. That missed the real surge, where `maxOperationCount` held the backlog at 2.5 s, so refusals count too. Shedding
 every standing queue was rejected, since it fails a batch job that keeps a fixed backlog and loses nothing today. For the same reason
 shedding ends after 30 s, and a surge that ends in the few seconds before it begins again takes the old 5 s to clear.
+
+## Limits in release 0.2.0
+
+A node grants each upload above 1 MiB up to 8 chunks at a time, and 72 MiB to all uploads together. The others wait in their clients and take turns.
+A grant expires after 3 s without a request, and the upload after 60 s. While uploads delay small writes, the node slows them, but not below 50 MiB/s.
+
+In the client, a download grows from 64 KiB to 8 MiB in flight.
+Transfers wait for these limits of each thread, so chunks take at most 192 MiB of direct memory. Blobs up to 64 MiB have half of the first three.
+
+| What | Limit |
+|---|---|
+| Uploads to one node | 64 MiB, counting each as 4 to 8 MiB |
+| Uploads; downloads to arrays and files | 64 each, with one chunk each |
+| Sources being hashed | 16 |
+| Further chunks | 48, and 7 for one transfer |
+| Arrays above 1 MiB | A quarter of the heap ÷ `threadCount`, or one larger array |

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures the store on a real disk under Linux. docs/storage.md has the command and the results. */
+/** Measures the store on a real disk under Linux. {@code journal/storage-layout.md} has the command and past results. */
 final class StoreBenchmark {
     private static final StoreOptions OPTIONS = StoreOptions.createDefault(new UUID(1, 2), "benchmark");
     private static final int PARTITION_BITS = 8;

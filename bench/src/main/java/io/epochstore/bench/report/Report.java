@@ -5,7 +5,25 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run. Its JSON form, in snake_case, is described in {@code docs/benchmark.md}. */
+/**
+ * The result of a run. Its JSON form has these fields in snake_case, and {@code docs/benchmark.md} defines the verdicts.
+ *
+ * @param offeredOpsPerS the operations that were due, per second of the timed phases
+ * @param goodputOpsPerS those that were answered correctly
+ * @param maxLatencyMs like the windows' p99, for blobs up to 64 KiB, and rounded up by at most 1%
+ * @param serverCpuS the CPU seconds of all servers in the timed phases, or null in a distributed run
+ * @param cpuS the same by the keys "ledger", "node" and "generator"
+ * @param bytesMoved the traffic of backfill and repair
+ * @param epochs the number of changes of the map
+ * @param secondsBelowTwoCopies the time for which a partition had fewer than 2 full holders that were live and running
+ * @param secondsToFullRedundancy from the end of the last phase until the events had ended and all blobs had 3 copies
+ * @param latency by kind of operation, including larger blobs and existence checks
+ * @param clientCounters the retries and hedged requests of the client instances
+ * @param problems the numbers of wrong and failed operations, by reason
+ * @param events each event's times and outcome, and the nodes that the run declared lost
+ * @param windows each fifth 5 s window
+ * @param series each second
+ */
 public record Report(
         String workload,
         double rateScale,

@@ -24,7 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Compares what the ledger believes with the copies that are on the disks: covers, I2, I3 and the synced epochs. */
+/** Compares what the ledger believes with the copies that are on the disks: covers, copy counts, "safe to stop" and synced epochs. */
 final class CopyChecker implements ClusterListener {
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;

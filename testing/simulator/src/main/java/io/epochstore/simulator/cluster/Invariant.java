@@ -2,7 +2,7 @@ package io.epochstore.simulator.cluster;
 
 import java.util.function.Supplier;
 
-/** What the simulator checks. {@code docs/simulator.md} says how. */
+/** What the simulator checks. {@code docs/guarantees.md} numbers the promises, and {@code docs/protocol.md} the rules P1 to P10. */
 public enum Invariant {
     /** Promise 1: a blob is saved only by intact, durable copies on two members of its epoch's set. */
     SAVED_ON_QUORUM,
@@ -10,7 +10,7 @@ public enum Invariant {
     DURABLE_COPY,
     /** Promises 1 and 5: a holder serves its copy, and a client finds a reachable holder, also a former one. */
     READABLE,
-    /** Promise 2, I1, I7 and I8: no "not found" after an acknowledgment. */
+    /** Promise 2: no "not found" after an acknowledgment. */
     NO_FALSE_NOT_FOUND,
     /** A store keeps a damaged copy, or reports its loss. */
     DAMAGE_IS_NOT_ABSENCE,
@@ -29,11 +29,11 @@ public enum Invariant {
     FENCE,
     /** P4: one replacement at a time. */
     REPLACEMENT_GATE,
-    /** I2: without disk loss, two named nodes hold each saved blob. */
+    /** Without disk loss, two named nodes hold each saved blob. */
     TWO_COPIES,
-    /** I3: "safe to stop" implies two live copies. */
+    /** "Safe to stop" implies two live copies. */
     SAFE_TO_STOP,
-    /** I4: a release leaves three intact copies. */
+    /** A release leaves three intact copies. */
     RELEASE,
     /** No node is retired with the last live, intact copy of a blob. */
     LAST_COPY,
@@ -43,7 +43,7 @@ public enum Invariant {
     TRUE_ADVICE,
     /** Restarts, patches, a power loss and the retirement of one dead node need no declaration of loss. */
     UNATTENDED,
-    /** I5: once the faults stop, the cluster converges and serves every request. */
+    /** Once the faults stop, the cluster converges and serves every request. */
     LIVENESS,
     /** A node's synced epoch is true. */
     SYNCED_EPOCH,

@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
- * I5: once the faults have stopped, starts and resumes the nodes, retires the destroyed ones, follows the ledger's advice,
+ * Once the faults have stopped, starts and resumes the nodes, retires the destroyed ones, follows the ledger's advice,
  * and waits until the cluster has converged. It declares a loss only where that is advised.
  */
 public final class Recovery {
