@@ -43,6 +43,7 @@ final class ClientConnection extends FramedConnection {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    private static final String SILENCE_MESSAGE = "the connection is silent";
     private static final int READ_AHEAD_BYTES = 4 << 20;
 
     private final NettyTransport transport;
@@ -75,6 +76,7 @@ final class ClientConnection extends FramedConnection {
     private long lastRequestNanos;
     private long firstTimeoutNanos;
     private boolean isSilent;
+    private boolean isSilenceExpired;
     private boolean isActive;
     private long closeNanos;
     private @Nullable Failure closeFailure;
@@ -183,11 +185,26 @@ final class ClientConnection extends FramedConnection {
         if (server != null && acceptCheck(server.checkCredentials())) {
             isDraining = server.isOutdated(nowNanos);
         }
-        if (isSilent && !isClosed() && silenceTimeout.checkExpiry(firstTimeoutNanos, nowNanos, isInTlsHandshake())) {
-            close(ErrorCode.UNREACHABLE, "the connection is silent");
-        } else if (pendingRequests.getCount() == 0
-                && (isDraining || nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS)) {
+        if (isSilent && !isClosed()) {
+            checkSilence(nowNanos);
+        }
+        if (pendingRequests.getCount() == 0 && (isDraining || nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS)) {
             close(ErrorCode.UNREACHABLE, "the connection is idle");
+        }
+    }
+
+    /**
+     * Fails the pending requests once the silence has lasted too long. The connection stays while the peer's kernel acknowledges: its
+     * process is then only slow, and a new handshake from each client would keep it so.
+     */
+    private void checkSilence(long nowNanos) {
+        boolean isNewlyExpired =
+                !isSilenceExpired && silenceTimeout.checkExpiry(firstTimeoutNanos, nowNanos, isInTlsHandshake());
+        isSilenceExpired |= isNewlyExpired;
+        if (isSilenceExpired && (nowNanos - firstTimeoutNanos >= SilenceTimeout.MAX_NANOS || !isPeerAcknowledging())) {
+            close(ErrorCode.UNREACHABLE, SILENCE_MESSAGE);
+        } else if (isNewlyExpired) {
+            failRequests(pendingRequests.removeAllRequests(), createFailure(ErrorCode.UNREACHABLE, SILENCE_MESSAGE));
         }
     }
 
@@ -218,6 +235,7 @@ final class ClientConnection extends FramedConnection {
     @Override
     void handleRead() {
         isSilent = false;
+        isSilenceExpired = false;
     }
 
     @Override

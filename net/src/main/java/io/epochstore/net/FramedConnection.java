@@ -9,10 +9,13 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCounted;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 abstract class FramedConnection extends ChannelInboundHandlerAdapter {
+    /** Congestion explains this many consecutive TCP timeouts. Each follows the round trip, and takes at least 200 ms. */
+    private static final int MAX_RETRANSMISSION_COUNT = 1;
+
     /** What {@link #admitFrame} sees of a body, unless that is shorter: a request's timing and tag. */
     static final int HEAD_BYTES = Long.BYTES + 1;
 
@@ -121,6 +127,19 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     final @Nullable SocketAddress getRemoteAddress() {
         return context == null ? null : context.channel().remoteAddress();
+    }
+
+    /** Whether the peer's kernel acknowledges what is sent, as that of a slow or paused process does. False if that is unknown. */
+    final boolean isPeerAcknowledging() {
+        if (context == null || !(context.channel() instanceof EpollSocketChannel socket)) {
+            return false;
+        }
+        try {
+            EpollTcpInfo info = socket.tcpInfo();
+            return Math.max(info.retransmits(), info.probes()) <= MAX_RETRANSMISSION_COUNT;
+        } catch (ChannelException e) {
+            return false; // The socket's thread has closed it.
+        }
     }
 
     final boolean isConnected() {

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class SilenceTimeout {
     private static final long MIN_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(16);
+    static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(16);
     private static final int GROWTH_FACTOR = 4;
 
     /** A TLS handshake may wait in the server's queue, and a new connection would only join its end. */

@@ -13,6 +13,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.FileRange;
@@ -34,10 +35,13 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -136,7 +140,7 @@ class RpcTest {
     }
 
     @Test
-    void replacesASilentConnection() throws IOException {
+    void failsTheRequestsOfASilentConnection() throws IOException {
         try (ServerSocket neverReads = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             Endpoint server = new Endpoint("node-1", HOST, neverReads.getLocalPort());
             CompletableFuture<Response> longRequest =
@@ -146,6 +150,24 @@ class RpcTest {
                     .join();
 
             assertFailure(longRequest.join(), ErrorCode.UNREACHABLE, "silent");
+        }
+    }
+
+    @Test
+    void keepsTheConnectionToAServerThatIsOnlySlow() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+            Endpoint server = new Endpoint("node-1", HOST, listener.getLocalPort());
+            CompletableFuture<Response> longRequest =
+                    fixture.sendRequest(fixture.transport, server, new Ping(), TIMEOUT);
+            try (Socket socket = listener.accept()) {
+                fixture.sendRequest(fixture.transport, server, new Ping(), Duration.ofMillis(1))
+                        .join();
+                assertFailure(longRequest.join(), ErrorCode.UNREACHABLE, "silent");
+
+                socket.setSoTimeout(300);
+                assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketTimeoutException.class);
+            }
         }
     }
 
