@@ -23,6 +23,9 @@ abstract class ClientOperation {
     /** How often a waiting operation looks for a newer map, which may assign other nodes. */
     static final long WAIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An operation that is older than this retries once in this time, and more often only within the client's budget. */
+    private static final long UNBUDGETED_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** From this tick on an operation is stalled: it requests a newer map and stops skipping slow or suspected nodes. */
     private static final int STALLED_TICK_COUNT = 4;
 
@@ -43,6 +46,7 @@ abstract class ClientOperation {
 
     private final TickQueue tickQueue;
     private int tickCount;
+    private long lastRetryNanos;
     private boolean isFinished;
     private @Nullable Failure mostSpecificFailure;
     private EventLoop.@Nullable Timer waitTimer;
@@ -52,6 +56,7 @@ abstract class ClientOperation {
         this.tickQueue = tickQueue;
         startNanos = context.loop.readNanos();
         tickQueueEntryNanos = startNanos;
+        lastRetryNanos = startNanos;
     }
 
     /** Does whatever the newest map and the responses so far permit. Never called once the operation has finished. */
@@ -73,6 +78,7 @@ abstract class ClientOperation {
 
     final void start() {
         context.addOperationCount(1);
+        context.router.recordOperationStart();
         tickQueue.addOperation(this);
         advance();
     }
@@ -211,8 +217,21 @@ abstract class ClientOperation {
             if (isStalled() || context.router.isMapBehind()) {
                 awaitNewMap();
             }
-            handleTick();
+            if (tryAcquireRetry()) {
+                handleTick();
+            }
         }
+    }
+
+    private boolean tryAcquireRetry() {
+        long nowNanos = context.loop.readNanos();
+        boolean isPermitted = nowNanos - startNanos < UNBUDGETED_RETRY_NANOS
+                || nowNanos - lastRetryNanos >= UNBUDGETED_RETRY_NANOS
+                || context.router.getRetryBudget().tryAcquireToken();
+        if (isPermitted) {
+            lastRetryNanos = nowNanos;
+        }
+        return isPermitted;
     }
 
     private long getRemainingNanos() {

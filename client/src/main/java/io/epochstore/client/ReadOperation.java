@@ -192,12 +192,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTick() {
-        if (isQueued() && !context.router.getHedgePolicy().tryAcquireHedge()) {
+        boolean isCharged = isQueued();
+        if (isCharged && !context.router.getHedgePolicy().tryAcquireHedge()) {
             return;
         }
         permitFreshEpochRetry();
         if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
-            hedge(answers);
+            hedge(answers, isCharged);
         }
         askNodes();
         if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
@@ -216,7 +217,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         finish(createLookupError(failure), null);
     }
 
-    private void hedge(ReplicaAnswers current) {
+    /** With {@code isCharged}, this tick has already taken a hedge from the budget. */
+    private void hedge(ReplicaAnswers current, boolean isCharged) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
             if (current.getAnswer(index) == Answer.PENDING) {
                 current.route.getPeer(index).checkSilence();
@@ -229,7 +231,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             if (!current.getProof().isCovered()) {
                 current.includeFormerHolders();
             }
-            askRemainingNodes(current, true);
+            boolean isHedge = current.countAnswers(Answer.ABSENT) == 0 && current.countAnswers(Answer.PENDING) > 0;
+            if (current.countAnswers(Answer.UNASKED) > 0
+                    && (!isHedge || isCharged || context.router.getHedgePolicy().tryAcquireHedge())) {
+                askRemainingNodes(current, true);
+            }
         } else if (current.countAnswers(Answer.ABSENT) == 0
                 && current.expectsPromptAnswer()
                 && context.router.getHedgePolicy().tryAcquireHedge()) {

@@ -30,6 +30,7 @@ final class MapFetcher {
     private final Router router;
     private final EventLoop loop;
     private final MapHistory history;
+    private final RequestBudget pollBudget;
 
     /** Starts at the first epoch, which every cluster has. */
     private long highestKnownEpoch = 1;
@@ -39,10 +40,11 @@ final class MapFetcher {
     private long lastStartNanos;
     private @Nullable Failure lastFailure;
 
-    MapFetcher(Router router, EventLoop loop, MapHistory history) {
+    MapFetcher(Router router, EventLoop loop, MapHistory history, RequestBudget pollBudget) {
         this.router = router;
         this.loop = loop;
         this.history = history;
+        this.pollBudget = pollBudget;
     }
 
     boolean isBehind() {
@@ -63,7 +65,7 @@ final class MapFetcher {
     }
 
     void refreshMap() {
-        if (isRequestDue()) {
+        if (isRequestDue() && (isBehind() || pollBudget.tryAcquireToken())) {
             askAnyNode();
         }
     }

@@ -16,13 +16,20 @@ final class PathMonitor {
 
     private final EventLoop loop;
     private final MapHistory history;
+    private final RequestBudget pingBudget;
     private List<PeerPath> watchedPaths = new ArrayList<>();
     private @Nullable Endpoint lastResponder;
     private boolean isCheckScheduled;
 
-    PathMonitor(EventLoop loop, MapHistory history) {
+    PathMonitor(EventLoop loop, MapHistory history, RequestBudget pingBudget) {
         this.loop = loop;
         this.history = history;
+        this.pingBudget = pingBudget;
+    }
+
+    /** Returns whether a path may send a ping or search for a relay. In an overload, every path looks silent. */
+    boolean tryAcquirePing() {
+        return pingBudget.tryAcquireToken();
     }
 
     /** Calls {@link PeerPath#checkSilence} once, after up to the interval. */

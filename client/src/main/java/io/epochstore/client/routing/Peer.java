@@ -29,7 +29,8 @@ import java.util.function.Consumer;
  * of the node and its knowledge of the epoch.
  *
  * <p>A node that fails, is silent or is slow becomes impaired, and reads avoid it. Only a prompt answer to a probe ends
- * that. Probes are sent when routing considers the node, so an idle client sends none.
+ * that. Probes are sent when routing considers the node, so an idle client sends none. After a failed one, the next waits for
+ * some time and for some of the client's operations.
  */
 public final class Peer {
     static final int SEED_ID = -1;
@@ -38,6 +39,16 @@ public final class Peer {
     private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * In the end, a node gets one probe for this many of its share of the operations. A limit in time alone lets thousands of clients
+     * send an overloaded node three probes for each read that they spare it.
+     */
+    private static final int MAX_OPERATIONS_PER_PROBE = 8;
+
+    /** After this time a probe is due however few operations the client has started. */
+    private static final long MAX_PROBE_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
@@ -65,6 +76,8 @@ public final class Peer {
     private boolean isProbePending;
     private long probeIntervalNanos;
     private long nextProbeNanos;
+    private int operationsPerProbe;
+    private long nextProbeOperationCount;
 
     Peer(Router router, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
         this.router = router;
@@ -140,6 +153,9 @@ public final class Peer {
                 window.recordFailure(byteCount);
             } else {
                 long latencyNanos = nowNanos - startNanos;
+                if (isImpaired && latencyNanos <= router.getHedgePolicy().getDelayNanos()) {
+                    nextProbeOperationCount = 0; // The node has probably recovered.
+                }
                 window.recordResponse(
                         byteCount,
                         latencyNanos,
@@ -223,12 +239,15 @@ public final class Peer {
             isImpaired = true;
             probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
             nextProbeNanos = loop.readNanos();
+            operationsPerProbe = 1;
+            nextProbeOperationCount = 0;
         }
     }
 
     private void probeIfDue() {
         long startNanos = loop.readNanos();
-        if (isProbePending || startNanos - nextProbeNanos < 0) {
+        long deferralNanos = router.getStartedOperationCount() < nextProbeOperationCount ? MAX_PROBE_DEFERRAL_NANOS : 0;
+        if (isProbePending || startNanos - nextProbeNanos < deferralNanos) {
             return;
         }
         isProbePending = true;
@@ -242,6 +261,9 @@ public final class Peer {
             } else {
                 nextProbeNanos = nowNanos + probeIntervalNanos;
                 probeIntervalNanos = Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS);
+                nextProbeOperationCount =
+                        router.getStartedOperationCount() + (long) operationsPerProbe * router.getNodeCount();
+                operationsPerProbe = Math.min(2 * operationsPerProbe, MAX_OPERATIONS_PER_PROBE);
             }
         });
     }

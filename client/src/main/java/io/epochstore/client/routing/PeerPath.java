@@ -102,7 +102,7 @@ final class PeerPath {
             if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
                 searchRelay();
             }
-        } else if (nowNanos - progressNanos >= SILENCE_NANOS) {
+        } else if (nowNanos - progressNanos >= SILENCE_NANOS && monitor.tryAcquirePing()) {
             hasPinged = true;
             pingNanos = nowNanos;
             Endpoint pingRelay = relay;
@@ -158,7 +158,7 @@ final class PeerPath {
 
     private void searchRelay() {
         long startNanos = loop.readNanos();
-        if (startNanos - nextSearchNanos < 0) {
+        if (startNanos - nextSearchNanos < 0 || !monitor.tryAcquirePing()) {
             return;
         }
         nextSearchNanos = startNanos + searchIntervalNanos;

@@ -20,12 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final int MAX_RETRY_BURST = 1024;
+    private static final double RETRIES_PER_SECOND = 10;
+    private static final double RETRIES_PER_OPERATION = 0.2;
+
+    private static final int MAX_CONTROL_BURST = 32;
+    private static final double CONTROL_REQUESTS_PER_SECOND = 2;
+    private static final double CONTROL_REQUESTS_PER_OPERATION = 0.02;
+
     private final EventLoop loop;
     private final Transport transport;
     private final @Nullable String localNodeName;
     private final IntPredicate isSuspected;
     private final List<Peer> seeds;
     private final HedgePolicy hedgePolicy;
+    private final RequestBudget retryBudget;
     private final MapHistory history = new MapHistory();
     private final MapFetcher fetcher;
     private final PathMonitor pathMonitor;
@@ -36,6 +45,7 @@ public final class Router {
     private @Nullable Route[] routes = new Route[0];
 
     private int nextSeedIndex;
+    private long startedOperationCount;
     private volatile long fullUntilNanos;
 
     public Router(
@@ -52,12 +62,14 @@ public final class Router {
         this.mapListener = mapListener;
         fullUntilNanos = loop.readNanos();
         hedgePolicy = new HedgePolicy(loop);
-        pathMonitor = new PathMonitor(loop, history);
+        pathMonitor = new PathMonitor(loop, history, createControlBudget());
+        retryBudget = new RequestBudget(
+                loop, this::getStartedOperationCount, MAX_RETRY_BURST, RETRIES_PER_SECOND, RETRIES_PER_OPERATION);
         this.seeds = seeds.stream()
                 .map(seed -> new Peer(this, loop, transport, Peer.SEED_ID, seed))
                 .toList();
         nextSeedIndex = seeds.isEmpty() ? 0 : loop.getRandom().nextInt(seeds.size());
-        fetcher = new MapFetcher(this, loop, history);
+        fetcher = new MapFetcher(this, loop, history, createControlBudget());
     }
 
     public @Nullable ClusterMap findMap() {
@@ -122,6 +134,24 @@ public final class Router {
         fullUntilNanos = loop.readNanos() + REFUSAL_EXPIRY_NANOS;
     }
 
+    public void recordOperationStart() {
+        startedOperationCount++;
+    }
+
+    /** Returns the budget for the retries of operations that have already run for a long time. */
+    public RequestBudget getRetryBudget() {
+        return retryBudget;
+    }
+
+    long getStartedOperationCount() {
+        return startedOperationCount;
+    }
+
+    int getNodeCount() {
+        ClusterMap map = history.findMap();
+        return map == null ? seeds.size() : map.nodes().size();
+    }
+
     PathMonitor getPathMonitor() {
         return pathMonitor;
     }
@@ -171,5 +201,15 @@ public final class Router {
             peersById.put(node.id(), peer);
         }
         return peer;
+    }
+
+    /** Polls for a map and checks of silent paths have one each, so that neither starves the other. */
+    private RequestBudget createControlBudget() {
+        return new RequestBudget(
+                loop,
+                this::getStartedOperationCount,
+                MAX_CONTROL_BURST,
+                CONTROL_REQUESTS_PER_SECOND,
+                CONTROL_REQUESTS_PER_OPERATION);
     }
 }
