@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetAddress;
@@ -26,6 +28,17 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
     /** Bounds the datagrams that wait for the first lookup of a host name. */
     private static final int MAX_UNRESOLVED_DATAGRAMS = 1024;
 
+    /**
+     * Empties the socket's buffer in each iteration of the loop. With Netty's 16, a loop that also reads a thousand TCP sockets falls
+     * many iterations behind, and the kernel drops the answers to majority probes.
+     */
+    private static final int MAX_DATAGRAMS_PER_READ = 1024;
+
+    private static final int READ_BUFFER_BYTES = 2048;
+
+    /** The kernel limits this to {@code net.core.rmem_max}. */
+    private static final int SOCKET_BUFFER_BYTES = 512 << 10;
+
     private final NettyEventLoop loop;
     private final DatagramEnvelope envelope;
     private final Channel channel;
@@ -40,6 +53,10 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(NettyEventLoop.getDatagramChannelType())
+                .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
                 .handler(new PacketHandler());
         channel = ServerSockets.bindChannel(bootstrap, config.resolveAddress());
     }

@@ -160,6 +160,9 @@ public interface BlobStore {
 
     StoreStatus getStatus();
 
+    /** Whether the disk has neither failed nor stalled for {@code maxStallNanos}. Unlike {@link #getStatus}, it visits no partition. */
+    boolean isDiskHealthy(long maxStallNanos);
+
     StoreActivity getActivity();
 
     /** A large blob on its way to its own file. Nothing of it is visible, or survives a restart, before its commit. */

@@ -402,6 +402,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public boolean isDiskHealthy(long maxStallNanos) {
+        return !context.tasks().hasFailed() && context.tasks().getStallNanos() < maxStallNanos;
+    }
+
+    @Override
     public StoreActivity getActivity() {
         return new StoreActivity(index.getAddedBytes(), index.getAddedDiskBytes(), scrubber.computeProgress());
     }

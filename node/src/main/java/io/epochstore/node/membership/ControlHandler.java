@@ -10,7 +10,6 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.store.BlobStore;
-import io.epochstore.store.StoreStatus;
 import io.epochstore.store.WriteResult;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,9 +28,8 @@ public final class ControlHandler {
     }
 
     public boolean isDiskHealthy() {
-        StoreStatus status = context.store().getStatus();
         long maxStallNanos = Math.max(MIN_DISK_STALL_NANOS, context.view().getSetting(Setting.DOWN_TIMEOUT) / 2);
-        return !status.hasFailed() && status.stallNanos() < maxStallNanos;
+        return context.store().isDiskHealthy(maxStallNanos);
     }
 
     public Response answerPing() {

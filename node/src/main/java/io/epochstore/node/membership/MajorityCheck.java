@@ -24,6 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class MajorityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(MajorityCheck.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A write waits for this many runs of the timer too. A slow or paused loop has then read the answers that have arrived. */
+    private static final int EXPIRY_RUNS_PER_TIMEOUT = 4;
+
     private static final int MAX_WAITERS = 65_536;
 
     /** Told whether the majority answered in time. */
@@ -31,7 +35,7 @@ public final class MajorityCheck {
         void complete(boolean hasMajority);
     }
 
-    private record WriteWaiter(long sequence, long arrivalNanos, Callback callback) {}
+    private record WriteWaiter(long sequence, long arrivalNanos, long arrivalRunCount, Callback callback) {}
 
     private final NodeContext context;
     private final ProbedMembers members;
@@ -47,6 +51,7 @@ public final class MajorityCheck {
 
     private long lastSequence;
     private long requiredSequence;
+    private long expiryRunCount;
     private boolean isExpiryScheduled;
     private boolean isMajorityUnreachable;
 
@@ -87,7 +92,7 @@ public final class MajorityCheck {
             callback.complete(false);
         } else {
             unprobedWriteCount++;
-            writeWaiters.addLast(new WriteWaiter(requestProbe(), arrivalNanos, callback));
+            writeWaiters.addLast(new WriteWaiter(requestProbe(), arrivalNanos, expiryRunCount, callback));
         }
     }
 
@@ -114,7 +119,8 @@ public final class MajorityCheck {
     public void refresh() {
         long sequence = requestRpcProbe();
         if (writeWaiters.isEmpty()) {
-            writeWaiters.addLast(new WriteWaiter(sequence, context.loop().readNanos(), hasMajority -> {}));
+            writeWaiters.addLast(
+                    new WriteWaiter(sequence, context.loop().readNanos(), expiryRunCount, hasMajority -> {}));
         }
     }
 
@@ -155,7 +161,7 @@ public final class MajorityCheck {
     private void scheduleExpiry() {
         if (!isExpiryScheduled) {
             isExpiryScheduled = true;
-            context.loop().schedule(TIMEOUT_NANOS / 4, this::expireWaiters);
+            context.loop().schedule(TIMEOUT_NANOS / EXPIRY_RUNS_PER_TIMEOUT, this::expireWaiters);
         }
     }
 
@@ -179,10 +185,13 @@ public final class MajorityCheck {
 
     private void expireWaiters() {
         isExpiryScheduled = false;
+        expiryRunCount++;
         long oldestNanos = context.loop().readNanos() - TIMEOUT_NANOS;
         clientReads.expireReads(oldestNanos);
         backgroundReads.expireReads(oldestNanos);
-        while (!writeWaiters.isEmpty() && writeWaiters.getFirst().arrivalNanos - oldestNanos < 0) {
+        while (!writeWaiters.isEmpty()
+                && writeWaiters.getFirst().arrivalNanos - oldestNanos < 0
+                && expiryRunCount - writeWaiters.getFirst().arrivalRunCount >= EXPIRY_RUNS_PER_TIMEOUT) {
             setMajorityUnreachable(true);
             writeWaiters.removeFirst().callback.complete(false);
         }

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingProbes<K, V> {
     private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-    private static final long RETENTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Longer than a write waits for its check. */
+    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Entry<K, V>(K key, V value, long sendNanos) {}
 

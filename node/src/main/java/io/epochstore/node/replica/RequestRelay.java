@@ -7,8 +7,13 @@ import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.NodeContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,7 +25,11 @@ public final class RequestRelay {
     /** Admission does not see the size of a relayed response until it has arrived. */
     private static final long MAX_EXPECTED_BYTES = 64 << 20;
 
+    /** A ping serves several clients, so the timeout of one must not delay the others for long. */
+    private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeContext context;
+    private final Map<Endpoint, List<Consumer<Response>>> pingRespondersByTarget = new HashMap<>();
     private long expectedBytes;
 
     public RequestRelay(NodeContext context) {
@@ -37,6 +46,10 @@ public final class RequestRelay {
             return;
         }
         Request request = relay.getRequest();
+        if (request instanceof Request.Ping) {
+            sharePing(target.endpoint(), responder);
+            return;
+        }
         long responseBytes = estimateResponseBytes(request);
         if (expectedBytes + responseBytes > MAX_EXPECTED_BYTES) {
             responder.accept(new Response.Failure(
@@ -55,6 +68,19 @@ public final class RequestRelay {
                             expectedBytes -= responseBytes;
                             responder.accept(response);
                         });
+    }
+
+    /** Keeps one ping in flight, since every client of an overloaded peer tries to reach it through other nodes. */
+    private void sharePing(Endpoint target, Consumer<Response> responder) {
+        List<Consumer<Response>> responders = pingRespondersByTarget.computeIfAbsent(target, _ -> new ArrayList<>());
+        responders.add(responder);
+        if (responders.size() == 1) {
+            context.transport()
+                    .sendRequest(target, Lane.INTERACTIVE, new Request.Ping(), PING_TIMEOUT_NANOS, response -> {
+                        pingRespondersByTarget.remove(target);
+                        responders.forEach(waiting -> waiting.accept(response));
+                    });
+        }
     }
 
     private static long estimateResponseBytes(Request request) {
