@@ -26,6 +26,7 @@ final class OperationContext {
     final EventLoop loop;
     final Router router;
     final RecentReads recentReads = new RecentReads();
+    final CacheHints cacheHints;
     final long timeoutNanos;
 
     /** The timeout of a request that moves a chunk. It grows with the configured one, which can thus allow for a slow link. */
@@ -47,6 +48,7 @@ final class OperationContext {
     /** The reads that wait for the leading {@link HotRead} of each digest. */
     final Map<Digest, List<HotRead>> hotReadFollowers = new HashMap<>();
 
+    long cachedReadCount;
     long hedgedReadCount;
     long sharedReadCount;
     long readFailoverCount;
@@ -67,6 +69,8 @@ final class OperationContext {
         timeoutNanos = config.timeout().toNanos();
         chunkTimeoutNanos = Math.max(MIN_CHUNK_TIMEOUT_NANOS, timeoutNanos / 2);
         router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
+        // A gateway caches small blobs itself.
+        cacheHints = new CacheHints(loop, router, config.localNodeName() == null);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         readPacer = new ReadPacer(timeoutNanos);
         bulkReadTicks = new TickQueue(loop, readPacer::getHedgeDelayNanos);
@@ -92,6 +96,8 @@ final class OperationContext {
     /** Returns the numbers of extra and of saved requests so far, by cause. */
     Map<String, Long> getCounters() {
         return new TreeMap<>(Map.of(
+                "cached_reads",
+                cachedReadCount,
                 "hedged_reads",
                 hedgedReadCount,
                 "read_failovers",

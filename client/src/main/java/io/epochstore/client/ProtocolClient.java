@@ -59,7 +59,7 @@ public final class ProtocolClient {
         return context.getOperationCount();
     }
 
-    /** Returns the numbers of hedged reads, read failovers, reads that shared an answer, and repeated replica writes. */
+    /** Returns the numbers of hedged reads, read failovers, reads that shared an answer or used a cache, and repeated replica writes. */
     public Map<String, Long> getCounters() {
         return context.getCounters();
     }

@@ -69,7 +69,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         context.router.getHedgePolicy().recordReadStart();
         boolean isHot = (query instanceof ReadQuery.Inline || query instanceof ReadQuery.FirstChunk)
                 && context.recentReads.recordRead(query.digest());
-        if (isHot && query instanceof ReadQuery.Inline) {
+        if (query instanceof ReadQuery.Inline && (isHot || context.cacheHints.hasHint(query.digest()))) {
             new HotRead(context, query, preferredHolder, callback).start();
         } else {
             new ReadOperation(context, query, preferredHolder, isHot, callback).start();
@@ -94,7 +94,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     /** Returns the index of the node to ask next, or -1. */
-    private int findBestNode(ReplicaAnswers current) {
+    final int findBestNode(ReplicaAnswers current) {
         return ReplicaSelector.findBestNode(
                 current, trafficClass, preferredHolder, query.digest(), isHot, context.loop.getRandom());
     }
@@ -324,6 +324,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private boolean acceptContent(Peer peer, Response response) {
         if (response instanceof Content content) {
             if (query.isValid(content)) {
+                context.cacheHints.recordHint(query.digest(), content.cacheCount());
                 finish(new GetResult.Found(content.size(), content.payload()), peer);
                 return true;
             }

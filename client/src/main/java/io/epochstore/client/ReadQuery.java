@@ -31,11 +31,6 @@ sealed interface ReadQuery {
         return 0;
     }
 
-    private static boolean isWholeBlob(Content content, Digest digest) {
-        return content.size() == content.payload().getLength()
-                && Digest.compute(content.bytes()).equals(digest);
-    }
-
     /** A node that sends no checksum has verified the bytes itself. */
     private static boolean matchesStoredChecksum(Content content) {
         Integer storedChecksum = content.storedChecksum();
@@ -54,7 +49,7 @@ sealed interface ReadQuery {
             if (content.size() > Limits.MAX_INLINE_BYTES) {
                 return content.size() <= Limits.MAX_BLOB_BYTES;
             }
-            return isWholeBlob(content, digest);
+            return content.isWholeBlob(digest);
         }
     }
 
@@ -78,7 +73,7 @@ sealed interface ReadQuery {
         public boolean isValid(Content content) {
             long size = content.size();
             if (size <= Limits.MAX_INLINE_BYTES) {
-                return isWholeBlob(content, digest);
+                return content.isWholeBlob(digest);
             }
             return size <= Limits.MAX_BLOB_BYTES
                     && content.payload().getLength() == Math.min(size, Limits.CHUNK_BYTES)

@@ -1,12 +1,8 @@
 package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
-import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.ReportDownload;
 import io.epochstore.core.message.ErrorCode;
@@ -27,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class RemoteCacheSource implements BlobSource {
     /** A client reads this much from one node, which amortizes the connection and lets the node prefetch. */
     static final int STRIPE_BYTES = 4 * Limits.CHUNK_BYTES;
-
-    /** With this many other nodes, the replicas' links are left for filling the caches. */
-    private static final int MIN_NON_REPLICA_COUNT = 4 * ReplicaSet.SIZE;
 
     /** A download of a hot blob has only this much in flight, so that all its readers fit into a node's memory budget. */
     private static final int MAX_HOT_READ_BYTES = Limits.CHUNK_BYTES / 2;
@@ -159,36 +152,11 @@ final class RemoteCacheSource implements BlobSource {
         });
     }
 
-    /**
-     * Each stripe has the next {@link #cacheCount} nodes of a ring, so a blob can exceed one node's cache. A reader moves one
-     * position for each stripe, which loads the nodes more evenly than a random choice.
-     */
+    /** A reader moves one position for each stripe, which loads the nodes more evenly than a random choice. */
     private @Nullable Peer chooseCache(long stripeIndex, int attemptIndex) {
-        List<NodeInfo> nodes = listCacheNodes();
-        int copyCount = Math.min(cacheCount, nodes.size());
-        for (int step = attemptIndex; step < attemptIndex + copyCount; step++) {
-            long position =
-                    (int) digest.word2() + stripeIndex * copyCount + (readerIndex + stripeIndex + step) % copyCount;
-            Peer peer = context.router.getPeer(nodes.get(Math.floorMod(position, nodes.size())));
-            if (!peer.isAvoided()) {
-                return peer;
-            }
-        }
-        return null;
-    }
-
-    private List<NodeInfo> listCacheNodes() {
-        Route route = context.router.findRoute(digest);
-        if (route == null) {
-            return List.of();
-        }
-        List<NodeInfo> activeNodes = route.getMap().nodes().stream()
-                .filter(node -> node.isLive() && node.state() == NodeState.ACTIVE)
-                .toList();
-        List<Integer> replicaIds = route.getAssignment().listAssignedNodeIds();
-        List<NodeInfo> otherNodes = activeNodes.stream()
-                .filter(node -> !replicaIds.contains(node.id()))
-                .toList();
-        return otherNodes.size() >= MIN_NON_REPLICA_COUNT ? otherNodes : activeNodes;
+        return cacheCount == 0
+                ? null
+                : CacheRing.computeRing(context.router, digest)
+                        .chooseCache(cacheCount, stripeIndex, readerIndex + stripeIndex + attemptIndex);
     }
 }

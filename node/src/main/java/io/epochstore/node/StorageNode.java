@@ -135,7 +135,7 @@ public final class StorageNode implements RequestHandler {
                 });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);
-        requestRelay = new RequestRelay(context);
+        requestRelay = new RequestRelay(context, readMeter);
     }
 
     /** Registers with the ledger and starts the background work. The store has been recovered. */

@@ -135,7 +135,8 @@ public sealed interface BlobRequest extends Request {
 
     /**
      * Asks the node to send {@code request} to a peer that the client cannot reach. Answered by the peer's response, or fails with
-     * {@code UNREACHABLE}, also if the node's map does not have {@code nodeId} at {@code endpoint}.
+     * {@code UNREACHABLE}, also if the node's map does not have {@code nodeId} at {@code endpoint}. The node may answer a
+     * {@link ReadInline} from its cache, with epoch 0.
      */
     @Tag(41)
     @Since(2)

@@ -63,18 +63,32 @@ public sealed interface Response {
     /**
      * Bytes of a blob whose whole size is {@code size}.
      *
+     * @param cacheCount above 0 if the blob is small and so hot that the client should send its next reads through that many
+     *     other nodes, as a {@link BlobRequest.Relay}
      * @param storedChecksum the CRC32C that the bytes had when they were written, if the node has left their verification to
      *     the reader
      */
     @Tag(10)
-    record Content(long epoch, long size, @Nullable Integer storedChecksum, Payload payload)
-            implements Response, PayloadCarrier {
+    record Content(
+            long epoch,
+            long size,
+            @Since(2) int cacheCount,
+            @Nullable Integer storedChecksum,
+            Payload payload) implements Response, PayloadCarrier {
+        public Content(long epoch, long size, @Nullable Integer storedChecksum, Payload payload) {
+            this(epoch, size, 0, storedChecksum, payload);
+        }
+
         public Content(long epoch, long size, Payload payload) {
             this(epoch, size, null, payload);
         }
 
         public Content(long epoch, long size, byte[] bytes) {
             this(epoch, size, new Payload(bytes));
+        }
+
+        public boolean isWholeBlob(Digest digest) {
+            return size == payload.getLength() && Digest.compute(bytes()).equals(digest);
         }
 
         public byte[] bytes() {

@@ -109,6 +109,7 @@ public final class RpcMeter implements RequestObserver {
             case BlobRequest.Read read -> read.digest();
             case BlobRequest.Write write -> write.digest();
             case BlobRequest.Forward forward -> forward.write().digest();
+            case BlobRequest.Relay relay -> findDigest(relay.getRequest());
             default -> null;
         };
     }

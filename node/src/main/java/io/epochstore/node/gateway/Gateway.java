@@ -33,7 +33,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -49,9 +48,6 @@ public final class Gateway implements AutoCloseable {
      * fetch each chunk three times from replicas whose links are saturated.
      */
     private static final Duration CACHE_LOAD_TIMEOUT = Duration.ofSeconds(30);
-
-    /** Bounds the time for which a cached blob hides the damage or loss of its stored copies from readers. */
-    private static final long SMALL_CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record Shard(NettyEventLoop loop, ProtocolClient client, EntryClient entries) {}
 
@@ -149,7 +145,7 @@ public final class Gateway implements AutoCloseable {
         var service = new BlobService(
                 loop, shard.client(), resources, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
         var smallBlobs = new HotBlobCache(
-                isBulk ? 0 : limits.smallCacheBytes(), () -> loop.readNanos() / SMALL_CACHE_LIFETIME_NANOS);
+                isBulk ? 0 : limits.smallCacheBytes(), () -> loop.readNanos() / HotBlobCache.LIFETIME_NANOS);
         var actionCache = new ActionCache(shard.entries(), service);
         Router router = createRouter(loop, service, smallBlobs);
         new EntryHandler(shard.entries(), actionCache, service.getBudget())

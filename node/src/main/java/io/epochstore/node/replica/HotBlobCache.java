@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * keeps the blobs that are read once from displacing the others.
  */
 public final class HotBlobCache {
+    /** Bounds the time for which a cache that is independent of the store hides the damage or loss of stored copies from readers. */
+    public static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     static final int PAGE_BYTES = 4 * Limits.MAX_INLINE_BYTES;
     private static final int SLOT_COUNT = 1 << 15;
     private static final int BUCKET_SLOT_COUNT = 8;

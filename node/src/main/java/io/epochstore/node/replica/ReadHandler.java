@@ -30,6 +30,12 @@ public final class ReadHandler {
     /** Further reports are ignored, so that readers cannot crowd out the verifications that writes and releases need. */
     private static final int MAX_REPORTED_COPIES = 16;
 
+    /** The count of the {@link DemandMeter} from which a small blob is hot: 200 to 400 reads a second at this replica. */
+    private static final int MIN_HOT_DEMAND = 400;
+
+    /** A replica sees only the reads of the clients without a hint, so it cannot fit this to the whole demand. */
+    private static final int HOT_BLOB_CACHE_COUNT = 64;
+
     private enum Mode {
         INLINE,
         RANGE,
@@ -39,6 +45,7 @@ public final class ReadHandler {
     private final NodeContext context;
     private final LeaseKeeper lease;
     private final HotBlobCache cache;
+    private final DemandMeter demand = new DemandMeter();
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
     private final Set<Digest> reportedDigests = new HashSet<>();
@@ -62,7 +69,13 @@ public final class ReadHandler {
                     .readCopy();
         } else {
             recordRead(content.length, 0);
-            responder.accept(new Content(context.view().getReportedEpoch(), content.length, content));
+            boolean isHot = demand.recordReader(request.digest(), context.loop().readNanos()) >= MIN_HOT_DEMAND;
+            responder.accept(new Content(
+                    context.view().getReportedEpoch(),
+                    content.length,
+                    isHot ? HOT_BLOB_CACHE_COUNT : 0,
+                    null,
+                    new Payload(content)));
         }
     }
 

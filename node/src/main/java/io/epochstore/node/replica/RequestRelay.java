@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Passes a request on to a peer that its client cannot reach, and returns the peer's response unchanged. */
+/**
+ * Passes a request on to a peer that its client cannot reach or that holds a hot blob, and returns the peer's response unchanged. It caches
+ * small blobs that are read repeatedly. Nothing else reads that cache, so its copies never count as saved.
+ */
 public final class RequestRelay {
     /** Covers the verification of the largest blob. */
     private static final int MAX_TIMEOUT_MILLIS = 600_000;
@@ -28,15 +31,43 @@ public final class RequestRelay {
     /** A ping serves several clients, so the timeout of one must not delay the others for long. */
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long CACHE_BYTES = 2 << 20;
+
     private final NodeContext context;
+    private final TrafficMeter readMeter;
+    private final HotBlobCache cache;
     private final Map<Endpoint, List<Consumer<Response>>> pingRespondersByTarget = new HashMap<>();
     private long expectedBytes;
 
-    public RequestRelay(NodeContext context) {
+    public RequestRelay(NodeContext context, TrafficMeter readMeter) {
         this.context = context;
+        this.readMeter = readMeter;
+        cache = new HotBlobCache(CACHE_BYTES, () -> context.loop().readNanos() / HotBlobCache.LIFETIME_NANOS);
     }
 
     public void relayRequest(BlobRequest.Relay relay, Consumer<Response> responder) {
+        if (!(relay.request() instanceof BlobRequest.ReadInline read)) {
+            forwardRequest(relay, responder);
+            return;
+        }
+        byte[] cachedContent = cache.findBlob(read.digest());
+        if (cachedContent != null) {
+            readMeter.recordRequest(cachedContent.length, 0);
+            responder.accept(new Response.Content(0, cachedContent.length, cachedContent));
+            return;
+        }
+        forwardRequest(relay, response -> {
+            if (response instanceof Response.Content content
+                    && content.size() <= Limits.MAX_INLINE_BYTES
+                    && cache.findBlob(read.digest()) == null
+                    && content.isWholeBlob(read.digest())) {
+                cache.recordRead(read.digest(), content.bytes());
+            }
+            responder.accept(response);
+        });
+    }
+
+    private void forwardRequest(BlobRequest.Relay relay, Consumer<Response> responder) {
         ClusterMap map = context.view().findMap();
         NodeInfo target = map == null ? null : map.findNode(relay.nodeId());
         if (target == null || !target.endpoint().equals(relay.endpoint())) {

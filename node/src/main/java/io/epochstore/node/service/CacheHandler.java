@@ -8,6 +8,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.replica.DemandMeter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.epochstore.node.service;
+package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.message.BlobRequest.ReportDownload;
@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Counts the recent readers of the most requested blobs, in fixed memory. A reader is recorded when it begins and once in each
  * {@link ReportDownload#INTERVAL_NANOS}, in which counts halve, so a steady reader counts as 1 to 2. Thread-safe.
  */
-final class DemandMeter {
+public final class DemandMeter {
     private static final int SLOT_COUNT = 4096;
 
     private final long[] keys = new long[SLOT_COUNT];
@@ -16,7 +16,7 @@ final class DemandMeter {
     private long intervalIndex;
 
     /** Returns the new count. A blob takes a slot over once it has had more readers than the slot's owner. */
-    synchronized int recordReader(Digest digest, long nowNanos) {
+    public synchronized int recordReader(Digest digest, long nowNanos) {
         decayCounts(nowNanos);
         int index = getSlotIndex(digest);
         if (counts[index] == 0) {
@@ -26,7 +26,7 @@ final class DemandMeter {
         return getCount(digest, nowNanos);
     }
 
-    synchronized int getCount(Digest digest, long nowNanos) {
+    public synchronized int getCount(Digest digest, long nowNanos) {
         decayCounts(nowNanos);
         int index = getSlotIndex(digest);
         return keys[index] == digest.word3() ? counts[index] : 0;
