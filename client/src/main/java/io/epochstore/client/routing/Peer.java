@@ -1,5 +1,6 @@
 package io.epochstore.client.routing;
 
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
@@ -61,6 +62,7 @@ public final class Peer {
     private final int nodeId;
     private final Endpoint endpoint;
     private final ReadDelayDetector readDelay = new ReadDelayDetector();
+    private final ReadRamp readRamp;
     private final TransferSlots uploadSlots;
     private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
@@ -86,6 +88,7 @@ public final class Peer {
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         slowUploadsEndNanos = loop.readNanos();
+        readRamp = new ReadRamp(loop);
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             windows.put(trafficClass, new RequestWindow(loop, router::isClientFull));
@@ -182,6 +185,11 @@ public final class Peer {
         return nodeId != SEED_ID && router.isSuspected(nodeId);
     }
 
+    /** Whether the node has restarted so recently that other replicas should serve {@code digest} if they have capacity. */
+    public boolean isWarmingUp(Digest digest) {
+        return readRamp.isDeferred(digest);
+    }
+
     /** Whether the node is working, however slowly, as opposed to stopped or unreachable. */
     public boolean hasAnsweredRecently() {
         return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
@@ -203,6 +211,10 @@ public final class Peer {
 
     public boolean isBacklogFull() {
         return backlogBytes >= MAX_BACKLOG_BYTES;
+    }
+
+    void observeNode(NodeInfo node) {
+        readRamp.observeNode(node);
     }
 
     /** A healthy node answers a small read within the hedge delay. */

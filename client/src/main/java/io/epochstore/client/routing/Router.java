@@ -200,6 +200,7 @@ public final class Router {
             peer = new Peer(this, loop, transport, node.id(), node.endpoint());
             peersById.put(node.id(), peer);
         }
+        peer.observeNode(node);
         return peer;
     }
 
