@@ -1,5 +1,6 @@
 package io.epochstore.cli.server;
 
+import io.epochstore.core.process.CFunction;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
@@ -8,10 +9,18 @@ import org.slf4j.LoggerFactory;
 
 /** SIGHUP. The JDK's only API for it is {@code sun.misc.Signal}, whose direct use is a warning that cannot be suppressed. */
 final class HangupSignal {
+    private static final int SIGHUP = 1;
+    private static final int SIG_DFL = 0;
+
     private HangupSignal() {}
 
     /** Has each signal run {@code handler} on a new thread, instead of ending the JVM. */
     static void setHandler(Runnable handler) {
+        // The JVM silently installs no handler for a signal that is ignored, as this one is under nohup.
+        var setDisposition = new CFunction("signal");
+        if (setDisposition.isSupported()) {
+            setDisposition.call(SIGHUP, SIG_DFL, 0, 0, 0);
+        }
         try {
             Class<?> signalType = Class.forName("sun.misc.Signal");
             Class<?> handlerType = Class.forName("sun.misc.SignalHandler");

@@ -104,9 +104,10 @@ class SupervisionTest {
     }
 
     private void startServer(String sections) throws IOException {
-        server = fixture.createCli("server", "--config", writeConfig(sections))
-                .redirectError(logFile.toFile())
-                .start();
+        ProcessBuilder command = fixture.createCli("server", "--config", writeConfig(sections));
+        // A reload must also work in a process that inherits SIGHUP as ignored.
+        command.command().addFirst("nohup");
+        server = command.redirectError(logFile.toFile()).start();
         fixture.addResource(() -> server.destroyForcibly().waitFor());
     }
 
