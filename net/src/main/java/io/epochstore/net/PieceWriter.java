@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.process.ThreadPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -67,6 +68,7 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
     }
 
     private ChannelFuture writePiece(ChannelHandlerContext context, RangeRegion region) {
+        ThreadPriority.yieldCpu();
         ByteBuf piece;
         try {
             piece = region.range.readBytes(rangeOffset, Math.min(PIECE_BYTES, region.range.length() - rangeOffset));

@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.process.ThreadPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -44,6 +45,7 @@ final class ReceiveAllocator extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
+            ThreadPriority.yieldCpu();
             return allocator.ioBuffer(Math.min(guess(), readLimit.getAsInt()));
         }
 

@@ -1,5 +1,6 @@
 package io.epochstore.core.process;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.foreign.Arena;
 import java.util.concurrent.ThreadFactory;
 
@@ -24,10 +25,20 @@ public final class ThreadPriority {
      */
     private static final boolean USES_IDLE_POLICY = Boolean.getBoolean("epochstore.bulk.idle");
 
+    private static final long YIELD_INTERVAL_NANOS = 200_000;
+
+    /** Set only on the threads that have a low priority. */
+    private static final ThreadLocal<@Nullable YieldTimer> YIELD_TIMER = new ThreadLocal<>();
+
+    private static final class YieldTimer {
+        long lastYieldNanos = System.nanoTime();
+    }
+
     private ThreadPriority() {}
 
     /** Cannot be undone, and the threads that this one starts inherit it. */
     public static void lowerCurrentThread() {
+        YIELD_TIMER.set(new YieldTimer());
         if (SET_PRIORITY.isSupported()) {
             SET_PRIORITY.call(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE, 0, 0);
         }
@@ -41,6 +52,20 @@ public final class ThreadPriority {
                         0,
                         0);
             }
+        }
+    }
+
+    /**
+     * Offers the CPU to other threads if the calling one has a low priority. Bulk work calls this between its pieces. A thread that
+     * fails to preempt it on waking would otherwise wait for the scheduler's next tick, which is up to 4 ms away whatever the
+     * priorities are. See {@code journal/bulk-transfers.md}.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+    public static void yieldCpu() {
+        YieldTimer timer = YIELD_TIMER.get();
+        if (timer != null && System.nanoTime() - timer.lastYieldNanos >= YIELD_INTERVAL_NANOS) {
+            Thread.yield();
+            timer.lastYieldNanos = System.nanoTime();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.epochstore.core.runtime;
 
+import io.epochstore.core.process.ThreadPriority;
+import java.nio.ByteBuffer;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
 import java.security.MessageDigest;
@@ -13,6 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 public final class ChunkHasher {
     /** After this many chunks a task ends, so that a stream cannot keep a worker from other tasks. */
     private static final int MAX_CHUNKS_PER_TASK = 16;
+
+    private static final int PIECE_BYTES = 128 << 10;
 
     private record Chunk(Payload content, Runnable callback) {}
 
@@ -52,10 +56,18 @@ public final class ChunkHasher {
         int chunkCount = 0;
         for (; chunkCount < MAX_CHUNKS_PER_TASK && !queue.isEmpty(); chunkCount++) {
             Chunk chunk = queue.remove();
-            chunk.content.forEachPart(hasher::update);
+            chunk.content.forEachPart(this::hashPart);
             chunk.content.release();
             loop.execute(chunk.callback);
         }
         return chunkCount;
+    }
+
+    private void hashPart(ByteBuffer part) {
+        int endPosition = part.limit();
+        while (part.position() < endPosition) {
+            ThreadPriority.yieldCpu();
+            hasher.update(part.limit(Math.min(part.position() + PIECE_BYTES, endPosition)));
+        }
     }
 }
