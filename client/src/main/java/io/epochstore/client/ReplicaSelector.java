@@ -77,7 +77,7 @@ final class ReplicaSelector {
                 long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
- + (peer.isWarmingUp(digest) ? WARMING_UP_COST : 0)
+                        + (peer.isWarmingUp(digest) ? WARMING_UP_COST : 0)
                         + peer.getPendingReadCount()
                         + (otherNodeCost > 0 && step > 0 ? otherNodeCost + peer.getPendingReadCount() : 0);
                 if (cost < bestCost) {

@@ -346,8 +346,12 @@ class ReadTest {
     }
 
     private void publishRestart(int nodeId) {
-        cluster.publishEpoch(cluster.getMap().getAssignment(0), node -> node.id() == nodeId
-                ? node.withIncarnation(node.profile(), node.storeId(), node.incarnation() + 1, node.storeIncarnation()) : node);
+        cluster.publishEpoch(
+                cluster.getMap().getAssignment(0),
+                node -> node.id() == nodeId
+                        ? node.withIncarnation(
+                                node.profile(), node.storeId(), node.incarnation() + 1, node.storeIncarnation())
+                        : node);
     }
 
     /** Reads 300 new blobs, and returns how many requests {@code nodeId} has received for them. */

@@ -1,8 +1,8 @@
 package io.epochstore.client.routing;
 
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;

@@ -1,8 +1,8 @@
 package io.epochstore.core.process;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.foreign.Arena;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the threads that move bulk content yield to the event loops when CPUs are scarce. Java's own priorities have no effect on

@@ -1,9 +1,9 @@
 package io.epochstore.core.runtime;
 
-import io.epochstore.core.process.ThreadPriority;
-import java.nio.ByteBuffer;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.process.ThreadPriority;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -18,7 +18,7 @@ public final class ConfirmedCopies {
     private static final int MAX_ACKNOWLEDGED_DIGESTS = 1 << 16;
 
     /** The store's sequence limit at one time, and the writes that were acknowledged between then and the next checkpoint. */
-    private record Checkpoint(long timeNanos, long sequenceLimit, LazyDigestSet acknowledgedDigests) {}
+    private record Checkpoint(long timeNanos, long sequenceLimit, FlatDigestSet acknowledgedDigests) {}
 
     private final NodeContext context;
     private final LeaseKeeper lease;
@@ -27,7 +27,7 @@ public final class ConfirmedCopies {
     private final List<Checkpoint> checkpoints = new ArrayList<>();
 
     /** The empty set of a removed checkpoint, for the next one. */
-    private @Nullable LazyDigestSet spareDigests;
+    private @Nullable FlatDigestSet spareDigests;
 
     /** Must precede the start of {@code lease}, whose first renewal then confirms the recovered copies. */
     public ConfirmedCopies(NodeContext context, LeaseKeeper lease) {
@@ -66,7 +66,10 @@ public final class ConfirmedCopies {
     }
 
     private void addCheckpoint() {
-        LazyDigestSet digests = spareDigests != null ? spareDigests : new LazyDigestSet(MAX_ACKNOWLEDGED_DIGESTS);
+        FlatDigestSet digests = spareDigests != null
+                ? spareDigests
+                : new FlatDigestSet(
+                        MAX_ACKNOWLEDGED_DIGESTS, context.loop().getRandom().nextLong());
         spareDigests = null;
         checkpoints.add(
                 new Checkpoint(context.loop().readNanos(), context.store().getSequenceLimit(), digests));

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class LazyDigestSetTest {
+class FlatDigestSetTest {
     private static final int MAX_DIGEST_COUNT = 5;
     private static final List<Digest> DIGESTS = IntStream.range(0, 3 * MAX_DIGEST_COUNT)
             .mapToObj(size -> Digest.compute(new byte[size]))
             .toList();
 
-    private final LazyDigestSet set = new LazyDigestSet(MAX_DIGEST_COUNT);
+    private final FlatDigestSet set = new FlatDigestSet(MAX_DIGEST_COUNT, 1);
 
     @Test
     void keepsTheFirstDistinctDigests() {
@@ -26,7 +26,7 @@ class LazyDigestSetTest {
     }
 
     @Test
-    void clearsIndexedAndPendingDigests() {
+    void clearsAllDigests() {
         set.addDigest(DIGESTS.get(0));
         assertThat(set.containsDigest(DIGESTS.get(0))).isTrue();
         set.addDigest(DIGESTS.get(1));
@@ -35,5 +35,18 @@ class LazyDigestSetTest {
         set.addDigest(DIGESTS.get(2));
 
         assertThat(DIGESTS.stream().filter(set::containsDigest)).containsExactly(DIGESTS.get(2));
+    }
+
+    @Test
+    void distinguishesDigestsWithTheSameHash() {
+        var largeSet = new FlatDigestSet(1000, 1);
+        // The hash selects the last slot, so the probes wrap around.
+        List<Digest> digests = IntStream.range(0, 200)
+                .mapToObj(index -> new Digest(0, -1, 0, index))
+                .toList();
+
+        digests.subList(0, 100).forEach(largeSet::addDigest);
+
+        assertThat(digests.stream().filter(largeSet::containsDigest)).isEqualTo(digests.subList(0, 100));
     }
 }
