@@ -23,9 +23,6 @@ final class ReplicaSelector {
     /** The same for a replica in this process. It exceeds the reads that a gateway starts in one iteration of its loop. */
     private static final long NON_LOCAL_COST = 256;
 
-    /** A node that warms up still gets reads if the other replicas have a backlog, as when all of them restart in turn. */
-    private static final long WARMING_UP_COST = 64;
-
     private ReplicaSelector() {}
 
     /**
@@ -41,13 +38,12 @@ final class ReplicaSelector {
             RandomGenerator random) {
         int localIndex = answers.route.getLocalIndex();
         if (isHot && localIndex < 0) {
-            return findCheapestNode(answers, trafficClass, preferredHolder, digest, random.nextInt(ReplicaSet.SIZE), 0);
+            return findCheapestNode(answers, trafficClass, preferredHolder, random.nextInt(ReplicaSet.SIZE), 0);
         }
         return findCheapestNode(
                 answers,
                 trafficClass,
                 preferredHolder,
-                digest,
                 localIndex < 0 ? Route.getPrimaryIndex(digest) : localIndex,
                 localIndex < 0 ? NON_PRIMARY_COST : NON_LOCAL_COST);
     }
@@ -63,7 +59,6 @@ final class ReplicaSelector {
             ReplicaAnswers answers,
             TrafficClass trafficClass,
             @Nullable Peer preferredHolder,
-            Digest digest,
             int startIndex,
             long otherNodeCost) {
         Route route = answers.route;
@@ -77,7 +72,6 @@ final class ReplicaSelector {
                 long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
-                        + (peer.isWarmingUp(digest) ? WARMING_UP_COST : 0)
                         + peer.getPendingReadCount()
                         + (otherNodeCost > 0 && step > 0 ? otherNodeCost + peer.getPendingReadCount() : 0);
                 if (cost < bestCost) {

@@ -121,28 +121,6 @@ class ReadTest {
     }
 
     @Test
-    void aRestartedNodeGetsItsReadsBackGradually() {
-        assertThat(countReadsAtNode(1)).isBetween(80L, 120L);
-        publishRestart(1);
-
-        assertThat(countReadsAtNode(1)).isLessThan(10);
-        cluster.scheduler.runFor(Duration.ofSeconds(5));
-        assertThat(countReadsAtNode(1)).isBetween(30L, 70L);
-        cluster.scheduler.runFor(Duration.ofSeconds(5));
-        assertThat(countReadsAtNode(1)).isBetween(80L, 120L);
-    }
-
-    @Test
-    void aRestartedNodeServesItsOnlyCopyAtOnce() {
-        cluster.storeBlob(content, 1);
-        assertFound(cluster.get(digest), content);
-        publishRestart(1);
-
-        assertFound(cluster.get(digest), content);
-        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(3));
-    }
-
-    @Test
     void answersNotFoundFromThreeMembersWithoutTheLedger() {
         assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
         assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(3);
@@ -343,25 +321,5 @@ class ReadTest {
 
         assertFound(cluster.await(callback -> client.get(digest, callback)), content);
         assertThat(client.getEpoch()).isEqualTo(1);
-    }
-
-    private void publishRestart(int nodeId) {
-        cluster.publishEpoch(
-                cluster.getMap().getAssignment(0),
-                node -> node.id() == nodeId
-                        ? node.withIncarnation(
-                                node.profile(), node.storeId(), node.incarnation() + 1, node.storeIncarnation())
-                        : node);
-    }
-
-    /** Reads 300 new blobs, and returns how many requests {@code nodeId} has received for them. */
-    private long countReadsAtNode(int nodeId) {
-        ScriptedReplica replica = cluster.getReplica(nodeId);
-        long previousCount = replica.countRequests(ReadInline.class);
-        for (int index = 0; index < 300; index++) {
-            byte[] newContent = createContent(replica.blobs.size(), 100);
-            assertFound(cluster.get(cluster.storeBlob(newContent, 1, 2, 3)), newContent);
-        }
-        return replica.countRequests(ReadInline.class) - previousCount;
     }
 }

@@ -2,7 +2,6 @@ package io.epochstore.client.routing;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -62,7 +61,6 @@ public final class Peer {
     private final int nodeId;
     private final Endpoint endpoint;
     private final ReadDelayDetector readDelay = new ReadDelayDetector();
-    private final ReadRamp readRamp;
     private final TransferSlots uploadSlots;
     private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
@@ -88,7 +86,6 @@ public final class Peer {
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         slowUploadsEndNanos = loop.readNanos();
-        readRamp = new ReadRamp(loop);
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             windows.put(trafficClass, new RequestWindow(loop, router::isClientFull));
@@ -185,11 +182,6 @@ public final class Peer {
         return nodeId != SEED_ID && router.isSuspected(nodeId);
     }
 
-    /** Whether the node has restarted so recently that other replicas should serve {@code digest} if they have capacity. */
-    public boolean isWarmingUp(Digest digest) {
-        return readRamp.isDeferred(digest);
-    }
-
     /** Whether the node is working, however slowly, as opposed to stopped or unreachable. */
     public boolean hasAnsweredRecently() {
         return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
@@ -211,10 +203,6 @@ public final class Peer {
 
     public boolean isBacklogFull() {
         return backlogBytes >= MAX_BACKLOG_BYTES;
-    }
-
-    void observeNode(NodeInfo node) {
-        readRamp.observeNode(node);
     }
 
     /** A healthy node answers a small read within the hedge delay. */

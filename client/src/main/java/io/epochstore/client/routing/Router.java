@@ -200,7 +200,6 @@ public final class Router {
             peer = new Peer(this, loop, transport, node.id(), node.endpoint());
             peersById.put(node.id(), peer);
         }
-        peer.observeNode(node);
         return peer;
     }
 
