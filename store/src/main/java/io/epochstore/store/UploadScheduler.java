@@ -61,8 +61,10 @@ final class UploadScheduler {
             if (isYielding && runningCount > 0) {
                 return;
             }
-            if (waiters.removeFirst().write().startWrite(isYielding)) {
-                runningCount++;
+            // Counted first, since a write schedules its successor as it starts, and so re-enters this method.
+            runningCount++;
+            if (!waiters.removeFirst().write().startWrite(isYielding)) {
+                runningCount--;
             }
         }
     }

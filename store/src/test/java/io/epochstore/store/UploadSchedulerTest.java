@@ -40,6 +40,20 @@ class UploadSchedulerTest {
     }
 
     @Test
+    void aWriteThatSchedulesItsSuccessorStillRunsAlone() {
+        scheduler.recordAppend(100);
+
+        scheduler.scheduleWrite(isYielding -> {
+            scheduleWrites(1);
+            return startedWrites.add(isYielding);
+        });
+        assertThat(startedWrites).containsExactly(true);
+
+        scheduler.completeWrite();
+        assertThat(startedWrites).containsExactly(true, true);
+    }
+
+    @Test
     void startsAllWritesThatHaveWaitedTooLong() {
         scheduler.recordAppend(100);
         scheduleWrites(3);
