@@ -16,21 +16,32 @@ final class CacheHints {
 
     private static final int MAX_HINT_COUNT = 256;
 
+    /** A client that completes {@link #RATE_SAMPLE_READ_COUNT} reads in less time shares and batches them, and takes no hint. */
+    private static final long BUSY_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final int RATE_SAMPLE_READ_COUNT = 1000;
+
     private record Hint(int cacheCount, long expiryNanos, CacheRing ring) {}
 
     private final EventLoop loop;
     private final Router router;
     private final boolean isEnabled;
     private final SequencedMap<Digest, Hint> hints = new LinkedHashMap<>();
+    private int sampleReadCount;
+    private long sampleStartNanos;
+    private boolean isClientBusy;
 
     CacheHints(EventLoop loop, Router router, boolean isEnabled) {
         this.loop = loop;
         this.router = router;
         this.isEnabled = isEnabled;
+        sampleStartNanos = loop.readNanos();
     }
 
-    void recordHint(Digest digest, int cacheCount) {
-        if (cacheCount <= 0 || !isEnabled || hasHint(digest)) {
+    /** Records a read that a replica has answered. A {@code cacheCount} above 0 is a hint. */
+    void recordRead(Digest digest, int cacheCount) {
+        sampleReadRate();
+        if (cacheCount <= 0 || !isEnabled || isClientBusy || hasHint(digest)) {
             return;
         }
         long expiryNanos = loop.readNanos() + loop.getRandom().nextLong(MAX_LIFETIME_NANOS / 2, MAX_LIFETIME_NANOS);
@@ -60,5 +71,16 @@ final class CacheHints {
             hints.put(digest, hint);
         }
         return hint.ring.chooseCache(hint.cacheCount, 0, loop.getRandom().nextInt(Integer.MAX_VALUE));
+    }
+
+    private void sampleReadRate() {
+        if (++sampleReadCount == RATE_SAMPLE_READ_COUNT) {
+            isClientBusy = loop.readNanos() - sampleStartNanos < BUSY_SAMPLE_NANOS;
+            sampleStartNanos = loop.readNanos();
+            sampleReadCount = 0;
+            if (isClientBusy) {
+                hints.clear();
+            }
+        }
     }
 }

@@ -324,7 +324,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private boolean acceptContent(Peer peer, Response response) {
         if (response instanceof Content content) {
             if (query.isValid(content)) {
-                context.cacheHints.recordHint(query.digest(), content.cacheCount());
+                context.cacheHints.recordRead(query.digest(), content.cacheCount());
                 finish(new GetResult.Found(content.size(), content.payload()), peer);
                 return true;
             }

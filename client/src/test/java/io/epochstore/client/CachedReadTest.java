@@ -8,6 +8,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
+import io.epochstore.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,17 @@ class CachedReadTest {
         cacheCount = 0;
         cluster.scheduler.runFor(Duration.ofNanos(CacheHints.MAX_LIFETIME_NANOS));
         runReads();
+
+        assertThat(cluster.countRequests(BlobRequest.Relay.class)).isZero();
+    }
+
+    @Test
+    void busyClientStaysAtTheReplicas() {
+        cluster.network.setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ZERO, Duration.ofNanos(10_000)));
+
+        for (int round = 0; round < 30; round++) {
+            runReads();
+        }
 
         assertThat(cluster.countRequests(BlobRequest.Relay.class)).isZero();
     }
