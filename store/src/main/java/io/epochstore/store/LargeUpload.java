@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Variant;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
@@ -144,7 +145,7 @@ final class LargeUpload implements BlobStore.Upload {
     private void scheduleWrite() {
         if (!isWriteScheduled
                 && status == WriteResult.OK
-                && pendingWriteCount < MAX_PENDING_WRITES
+                && pendingWriteCount < Variant.getValue("pending", 2)
                 && submittedCount < receivedCount) {
             isWriteScheduled = true;
             context.tasks().getUploadScheduler().scheduleWrite(this::startWrite);
@@ -158,7 +159,7 @@ final class LargeUpload implements BlobStore.Upload {
         }
         List<Chunk> chunks = unansweredChunks.stream()
                 .filter(chunk -> chunk.index() >= submittedCount)
-                .limit(isYielding ? 1 : MAX_CHUNKS_PER_WRITE)
+                .limit(isYielding ? 1 : Variant.getValue("chunks", 2))
                 .toList();
         writeChunks(chunks, isYielding || containsLastChunk(chunks));
         scheduleWrite();
