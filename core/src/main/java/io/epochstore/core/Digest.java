@@ -10,14 +10,10 @@ import java.util.HexFormat;
 public record Digest(long word0, long word1, long word2, long word3) implements Comparable<Digest> {
     public static final int BYTE_COUNT = 32;
 
-    private static final ThreadLocal<MessageDigest> HASHER = ThreadLocal.withInitial(Digest::createJdkHasher);
+    private static final ThreadLocal<MessageDigest> HASHER = ThreadLocal.withInitial(Digest::createHasher);
 
     /** Returns a new SHA-256 instance, for content that arrives in chunks. */
     public static MessageDigest createHasher() {
-        return Variant.getValue("native", 0) == 1 ? new VariantHasher() : createJdkHasher();
-    }
-
-    private static MessageDigest createJdkHasher() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -30,7 +26,7 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
     }
 
     public static Digest compute(Payload content) {
-        MessageDigest hasher = Variant.getValue("native", 0) == 1 ? new VariantHasher() : HASHER.get();
+        MessageDigest hasher = HASHER.get();
         content.forEachPart(hasher::update);
         return fromBytes(hasher.digest());
     }

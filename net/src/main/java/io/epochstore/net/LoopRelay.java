@@ -1,6 +1,5 @@
 package io.epochstore.net;
 
-import io.epochstore.core.Variant;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -96,9 +95,6 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         updateThreshold(context);
-        if (Variant.getValue("whole", 0) == 1 && window.frameMode == FrameMode.DELIVER && receivedOffset < window.frameEndOffset && window.limitOffset >= window.frameEndOffset) {
-            return;
-        }
         deliverBatch(context);
     }
 

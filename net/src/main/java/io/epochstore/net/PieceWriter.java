@@ -1,8 +1,6 @@
 package io.epochstore.net;
 
 import io.epochstore.core.process.ThreadPriority;
-import io.netty.handler.ssl.SslHandler;
-import io.epochstore.core.Variant;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,8 +25,6 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
     /** The range that is being sent, and all later messages. */
     private final Deque<PendingWrite> queue = new ArrayDeque<>();
 
-    private static final ThreadLocal<ByteBuf> PIECE = ThreadLocal.withInitial(() -> io.netty.buffer.Unpooled.directBuffer(1 << 20));
-    private static final java.util.Map<Object, java.nio.ByteBuffer> MAPPINGS = new java.util.concurrent.ConcurrentHashMap<>();
     private int rangeOffset;
     private boolean isWriting;
 
@@ -75,25 +71,7 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
         ThreadPriority.yieldCpu();
         ByteBuf piece;
         try {
-            int length = Math.min(Variant.getValue("piece", 256) << 10, region.range.length() - rangeOffset);
-            context.pipeline().get(SslHandler.class).setWrapDataSize(Variant.getValue("wrap", 16) << 10);
-            if (Variant.getValue("map", 0) == 1) {
-                var channel = region.range.channel();
-                var mapping = MAPPINGS.get(channel);
-                int position = (int) region.range.position() + rangeOffset;
-                if (mapping == null || mapping.capacity() < position + length) {
-                    mapping = channel.map(java.nio.channels.FileChannel.MapMode.READ_ONLY, 0, channel.size(), java.lang.foreign.Arena.global()).asByteBuffer();
-                    mapping = java.lang.foreign.MemorySegment.ofAddress(java.lang.foreign.MemorySegment.ofBuffer(mapping).address()).reinterpret(mapping.capacity()).asByteBuffer();
-                    MAPPINGS.put(channel, mapping);
-                }
-                piece = io.netty.buffer.Unpooled.wrappedBuffer(mapping.slice(position, length));
-            } else if (Variant.getValue("reuse", 0) == 1 && PIECE.get().refCnt() == 1) {
-                piece = PIECE.get().clear().retain();
-                piece.writeBytes(region.range.channel(), region.range.position() + rangeOffset, length);
-            } else {
-                piece = region.range.readBytes(rangeOffset, length);
-            }
-            context.channel().config().setAllocator(Variant.getValue("lifo", 0) == 1 ? StackAllocator.INSTANCE : io.netty.buffer.ByteBufAllocator.DEFAULT);
+            piece = region.range.readBytes(rangeOffset, Math.min(PIECE_BYTES, region.range.length() - rangeOffset));
         } catch (IOException e) {
             return context.newFailedFuture(e);
         }

@@ -1,6 +1,5 @@
 package io.epochstore.net;
 
-import io.epochstore.core.Variant;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -23,7 +22,7 @@ final class ReceiveThreshold {
 
     /** Called after each round of reads, since a threshold above the missing bytes would never be reached. */
     void setMissingBytes(Channel channel, int missingBytes) {
-        awaitAllBytes(channel, Math.min(missingBytes, (Variant.getValue("lowat", 512) << 10) + MARGIN_BYTES));
+        awaitAllBytes(channel, Math.min(missingBytes, MAX_BYTES + MARGIN_BYTES));
     }
 
     /** As {@link #setMissingBytes}, for a single wake-up. The kernel enlarges the socket's buffer to hold that much. */

@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-import io.epochstore.core.Variant;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
@@ -145,7 +144,7 @@ final class LargeUpload implements BlobStore.Upload {
     private void scheduleWrite() {
         if (!isWriteScheduled
                 && status == WriteResult.OK
-                && pendingWriteCount < Variant.getValue("pending", 2)
+                && pendingWriteCount < MAX_PENDING_WRITES
                 && submittedCount < receivedCount) {
             isWriteScheduled = true;
             context.tasks().getUploadScheduler().scheduleWrite(this::startWrite);
@@ -159,7 +158,7 @@ final class LargeUpload implements BlobStore.Upload {
         }
         List<Chunk> chunks = unansweredChunks.stream()
                 .filter(chunk -> chunk.index() >= submittedCount)
-                .limit(isYielding ? 1 : Variant.getValue("chunks", 2))
+                .limit(isYielding ? 1 : MAX_CHUNKS_PER_WRITE)
                 .toList();
         writeChunks(chunks, isYielding || containsLastChunk(chunks));
         scheduleWrite();

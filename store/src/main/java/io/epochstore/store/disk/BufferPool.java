@@ -46,7 +46,7 @@ final class BufferPool {
             return residentBuffers.removeFirst().buffer();
         }
         return discardedBuffers.isEmpty()
-                ? allocateBuffer()
+                ? Arena.ofAuto().allocate(bufferBytes, alignmentBytes)
                 : discardedBuffers.removeFirst();
     }
 
@@ -57,14 +57,5 @@ final class BufferPool {
             discardPages(discardedBuffers.getFirst());
         }
         residentBuffers.addFirst(new IdleBuffer(buffer, nowNanos));
-    }
-
-    private MemorySegment allocateBuffer() {
-        MemorySegment buffer = Arena.ofAuto().allocate(bufferBytes, alignmentBytes);
-        if (alignmentBytes > 1 << 20) {
-            LibC.MADVISE.call(buffer.address(), alignmentBytes, 14, 0, 0);
-            LibC.MADVISE.call(buffer.address(), alignmentBytes, 25, 0, 0);
-        }
-        return buffer;
     }
 }

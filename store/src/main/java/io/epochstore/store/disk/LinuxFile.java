@@ -1,6 +1,5 @@
 package io.epochstore.store.disk;
 
-import io.epochstore.core.Variant;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
@@ -57,8 +56,6 @@ final class LinuxFile implements DiskFile {
     /** Aligned buffers for direct writes. Few threads write at once, so these are fewer than one for each thread. */
     private static final BufferPool DIRECT_BUFFERS =
             new BufferPool(DIRECT_UNIT_BYTES, BLOCK_BYTES, TimeUnit.SECONDS.toNanos(3));
-
-    private static final BufferPool HUGE_BUFFERS = new BufferPool(DIRECT_UNIT_BYTES, 2 << 20, TimeUnit.SECONDS.toNanos(3));
 
     /** One thread's native memory. */
     private static final class Scratch {
@@ -283,21 +280,6 @@ final class LinuxFile implements DiskFile {
     public void write(long position, List<Payload> parts) throws IOException {
         var cursor = new PartCursor.Gather(parts);
         long next = position;
-        if (Variant.getValue("nocopy", 0) == 1 && isMostlyLargeParts(parts, cursor.getRemainingBytes())) {
-            for (Payload part : parts) {
-                for (ByteBuffer view : part.toByteBuffers()) {
-                    if (view.isDirect()) {
-                        writeFully(MemorySegment.ofBuffer(view).address(), view.remaining(), next);
-                        next += view.remaining();
-                    } else {
-                        byte[] bytes = new byte[view.remaining()];
-                        view.get(bytes);
-                        next = writeBuffered(new PartCursor.Gather(List.of(new Payload(bytes))), next, bytes.length);
-                    }
-                }
-            }
-            return;
-        }
         if (isMostlyLargeParts(parts, cursor.getRemainingBytes()) && openDirectDescriptor()) {
             // A partial block at either end goes through the page cache, which merges it with the adjacent record.
             next = writeBuffered(cursor, next, -next & (BLOCK_BYTES - 1));
@@ -329,8 +311,7 @@ final class LinuxFile implements DiskFile {
 
     /** Writes whole blocks, and returns the position after them. */
     private long writeDirect(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
-        BufferPool pool = Variant.getValue("huge", 0) == 1 ? HUGE_BUFFERS : DIRECT_BUFFERS;
-        MemorySegment buffer = pool.acquireBuffer();
+        MemorySegment buffer = DIRECT_BUFFERS.acquireBuffer();
         for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
             int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
             cursor.copyNext(buffer, length);
@@ -340,7 +321,7 @@ final class LinuxFile implements DiskFile {
             int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITE.checkResult(result, path);
             writeFully(buffer.address() + writtenBytes, length - writtenBytes, next + writtenBytes);
         }
-        pool.releaseBuffer(buffer, System.nanoTime());
+        DIRECT_BUFFERS.releaseBuffer(buffer, System.nanoTime());
         return position + byteCount;
     }
 
