@@ -1,5 +1,6 @@
 package io.epochstore.core;
 
+import io.epochstore.core.process.NativeSha256;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -21,12 +22,17 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
         }
     }
 
+    /** As {@link #createHasher}, but faster for large direct buffers if the system has OpenSSL. */
+    public static MessageDigest createBulkHasher() {
+        return NativeSha256.isSupported() ? new NativeSha256() : createHasher();
+    }
+
     public static Digest compute(byte[] content) {
         return fromBytes(HASHER.get().digest(content));
     }
 
     public static Digest compute(Payload content) {
-        MessageDigest hasher = HASHER.get();
+        MessageDigest hasher = content.getLength() > Limits.MAX_INLINE_BYTES ? createBulkHasher() : HASHER.get();
         content.forEachPart(hasher::update);
         return fromBytes(hasher.digest());
     }

@@ -1,12 +1,14 @@
 package io.epochstore.core.runtime;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.process.ThreadPriority;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes the chunks of one blob in order, off the loop. SHA-256 is serial and limits a stream, so the worker takes the next
@@ -21,8 +23,11 @@ public final class ChunkHasher {
     private record Chunk(Payload content, Runnable callback) {}
 
     private final EventLoop loop;
-    private final MessageDigest hasher = Digest.createHasher();
     private final Queue<Chunk> queue = new ConcurrentLinkedQueue<>();
+
+    /** Created by the worker, since the first one of a process loads a library. */
+    private @Nullable MessageDigest hasher;
+
     private boolean isTaskRunning;
 
     public ChunkHasher(EventLoop loop) {
@@ -38,7 +43,7 @@ public final class ChunkHasher {
 
     /** Returns the digest of all chunks. Called once, in or after the last chunk's callback. */
     public Digest computeDigest() {
-        return Digest.fromBytes(hasher.digest());
+        return Digest.fromBytes(getHasher(0).digest());
     }
 
     private void startTask() {
@@ -56,18 +61,27 @@ public final class ChunkHasher {
         int chunkCount = 0;
         for (; chunkCount < MAX_CHUNKS_PER_TASK && !queue.isEmpty(); chunkCount++) {
             Chunk chunk = queue.remove();
-            chunk.content.forEachPart(this::hashPart);
+            MessageDigest selectedHasher = getHasher(chunk.content.getLength());
+            chunk.content.forEachPart(part -> hashPart(selectedHasher, part));
             chunk.content.release();
             loop.execute(chunk.callback);
         }
         return chunkCount;
     }
 
-    private void hashPart(ByteBuffer part) {
+    private static void hashPart(MessageDigest hasher, ByteBuffer part) {
         int endPosition = part.limit();
         while (part.position() < endPosition) {
             ThreadPriority.yieldCpu();
             hasher.update(part.limit(Math.min(part.position() + PIECE_BYTES, endPosition)));
         }
+    }
+
+    /** The first chunk decides, so a command that hashes only small blobs loads no library. */
+    private MessageDigest getHasher(int chunkBytes) {
+        if (hasher == null) {
+            hasher = chunkBytes < Limits.MAX_INLINE_BYTES ? Digest.createHasher() : Digest.createBulkHasher();
+        }
+        return hasher;
     }
 }
