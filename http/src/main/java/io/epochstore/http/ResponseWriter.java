@@ -2,6 +2,7 @@ package io.epochstore.http;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.SealedRange;
+import io.epochstore.net.BulkFlush;
 import io.epochstore.net.RangeRegion;
 import io.epochstore.net.TypeOfService;
 import io.netty.buffer.ByteBuf;
@@ -11,12 +12,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.ReferenceCounted;
 
 /** Writes one connection's responses, and tracks what its socket has not taken yet. A failed write closes the channel. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ResponseWriter {
-    /** TLS copies what it encrypts. A small piece bounds that copy, and is still in the CPU's cache when it is sent. */
+    /** TLS copies what it encrypts, and no producer is charged for that copy. So a chunk is encrypted in pieces. */
+    private static final int MAX_PIECES_PER_CHUNK = 4;
+
+    private static final int MIN_PIECE_BYTES = 64 << 10;
     private static final int MAX_COPIED_BYTES = 64 << 10;
 
     private static final long MIN_SOCKET_LIMIT_BYTES = 256 << 10;
@@ -56,7 +59,7 @@ final class ResponseWriter {
         ByteBuf message = content.length <= MAX_COPIED_BYTES
                 ? channel.alloc().ioBuffer(byteCount).writeBytes(head).writeBytes(content)
                 : Unpooled.wrappedBuffer(head, content);
-        tryWrite(message, byteCount, () -> {});
+        trackWrite(channel.writeAndFlush(message), byteCount, () -> {});
     }
 
     /** Queues the head of a streamed response, which leaves with the first content. */
@@ -75,8 +78,10 @@ final class ResponseWriter {
         };
         SealedRange sealed = content.findSealedRange();
         if (sealed == null || isEncrypted) {
-            writePieces(content.toRetainedBuffer(), onEnded);
-        } else if (tryWrite(new RangeRegion(sealed.range()), 0, onEnded)) {
+            int pieceCount = isEncrypted ? MAX_PIECES_PER_CHUNK : 1;
+            int pieceBytes = Math.max(MIN_PIECE_BYTES, Math.ceilDiv(content.getLength(), pieceCount));
+            writePieces(content.toRetainedBuffer(), pieceBytes, onEnded);
+        } else if (trackWrite(channel.writeAndFlush(new RangeRegion(sealed.range())), 0, onEnded)) {
             onEnded.run();
         }
     }
@@ -97,10 +102,12 @@ final class ResponseWriter {
         }
     }
 
-    private void writePieces(ByteBuf content, Runnable onEnded) {
+    private void writePieces(ByteBuf content, int pieceBytes, Runnable onEnded) {
         while (content.isReadable() && channel.isActive()) {
-            int length = isEncrypted ? Math.min(content.readableBytes(), MAX_COPIED_BYTES) : content.readableBytes();
-            if (!tryWrite(content.readRetainedSlice(length), 0, () -> writePieces(content, onEnded))) {
+            ChannelFuture write =
+                    channel.write(content.readRetainedSlice(Math.min(content.readableBytes(), pieceBytes)));
+            BulkFlush.flushWrites(channel, channel.pipeline().get(SslHandler.class));
+            if (!trackWrite(write, 0, () -> writePieces(content, pieceBytes, onEnded))) {
                 return;
             }
         }
@@ -116,8 +123,7 @@ final class ResponseWriter {
     }
 
     /** Returns true if the write has ended. Otherwise runs {@code continuation} when it does, also after a failure. */
-    private boolean tryWrite(ReferenceCounted bytes, int chargedBytes, Runnable continuation) {
-        ChannelFuture write = channel.writeAndFlush(bytes);
+    private boolean trackWrite(ChannelFuture write, int chargedBytes, Runnable continuation) {
         if (write.isDone()) {
             closeOnFailure(write);
             return true;

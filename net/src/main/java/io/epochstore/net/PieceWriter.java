@@ -1,11 +1,11 @@
 package io.epochstore.net;
 
 import io.epochstore.core.process.ThreadPriority;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -13,19 +13,20 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Passes file ranges to a TLS handler in pieces. A piece is read, encrypted and sent before the next one is read, so it stays in
- * the CPU's cache, and a slow receiver holds only one piece in memory. See {@code journal/large-reads.md}.
+ * Passes file ranges to a TLS handler. A range is read, encrypted and sent before the next one is read, so a slow receiver holds
+ * only one in memory. Its pieces leave in one system call, which wakes the receiver less often. See {@code
+ * journal/large-blob-cpu.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class PieceWriter extends ChannelOutboundHandlerAdapter {
+    /** Netty would not pool the buffer of a whole encrypted chunk. */
     static final int PIECE_BYTES = 256 << 10;
 
     private record PendingWrite(Object message, ChannelPromise promise) {}
 
-    /** The range that is being sent, and all later messages. */
+    /** The first range that has not been read, and all later messages. */
     private final Deque<PendingWrite> queue = new ArrayDeque<>();
 
-    private int rangeOffset;
     private boolean isWriting;
 
     @Override
@@ -53,7 +54,7 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
         isWriting = true;
         while (!queue.isEmpty()) {
             if (queue.getFirst().message instanceof RangeRegion region) {
-                ChannelFuture sent = writePiece(context, region);
+                ChannelFuture sent = writeRange(context, region);
                 if (!sent.isSuccess()) {
                     sent.addListener(_ -> resumeWriting(context, sent));
                     return;
@@ -67,21 +68,24 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
         context.flush();
     }
 
-    private ChannelFuture writePiece(ChannelHandlerContext context, RangeRegion region) {
-        ThreadPriority.yieldCpu();
-        ByteBuf piece;
+    private ChannelFuture writeRange(ChannelHandlerContext context, RangeRegion region) {
+        ChannelPromise promise = queue.getFirst().promise.unvoid();
+        int length = region.range.length();
+        int offset = 0;
         try {
-            piece = region.range.readBytes(rangeOffset, Math.min(PIECE_BYTES, region.range.length() - rangeOffset));
+            for (; length - offset > PIECE_BYTES; offset += PIECE_BYTES) {
+                ThreadPriority.yieldCpu();
+                context.write(region.range.readBytes(offset, PIECE_BYTES));
+            }
+            context.write(region.range.readBytes(offset, length - offset), promise);
         } catch (IOException e) {
             return context.newFailedFuture(e);
         }
-        rangeOffset += piece.readableBytes();
-        if (rangeOffset < region.range.length()) {
-            return context.writeAndFlush(piece);
-        }
-        rangeOffset = 0;
+        queue.removeFirst();
         region.release();
-        return context.writeAndFlush(piece, queue.removeFirst().promise.unvoid());
+        ThreadPriority.yieldCpu();
+        BulkFlush.flushWrites(context, context.pipeline().get(SslHandler.class));
+        return promise;
     }
 
     private void resumeWriting(ChannelHandlerContext context, ChannelFuture sent) {

@@ -62,11 +62,11 @@ class PieceWriterTest {
     }
 
     @Test
-    void readsOnePieceAtATimeAndKeepsTheOrder() {
+    void readsOneRangeAtATimeAndKeepsTheOrder() {
         ChannelFuture range = writeRange(0, FILE_BYTES - 20);
         ChannelFuture buffer = channel.writeAndFlush(Unpooled.wrappedBuffer(content, FILE_BYTES - 20, 10));
         ChannelFuture lastRange = writeRange(FILE_BYTES - 10, 10);
-        assertEquals(PieceWriter.PIECE_BYTES, sentBytes.size());
+        assertEquals(FILE_BYTES - 10, sentBytes.size());
         assertFalse(range.isDone());
 
         finishWrites();
@@ -90,7 +90,9 @@ class PieceWriterTest {
 
     @Test
     void failsTheQueuedWritesOfAClosedChannel() {
+        ChannelFuture sentRange = writeRange(0, 10);
         ChannelFuture range = writeRange(0, FILE_BYTES);
+        assertFalse(sentRange.isDone());
 
         channel.finishAndReleaseAll();
 
