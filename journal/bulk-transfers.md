@@ -102,3 +102,33 @@ GETs meet the target. More CPUs make PUTs beside uploads slower, not faster, whi
 
 A burst of uploads reached 83% of the best rate natively, and 65% over HTTPS. There the spool is a fourth copy on the same disk, which would allow 75% if the disk is
 the limit. Leaving the bodies in their sockets until memory is free would avoid it, but lets slow clients delay others again, and is not built.
+
+## Two causes that were missed
+
+The conclusion that the disk is the limit **was wrong**. With the data in memory, small PUTs beside uploads had a p99 of 1.9 ms, so the disk was involved. But the C program
+gave 3.2 to 3.6 ms on it at 1.4 GB/s, where the cluster had 16. A trace of a node's system calls then showed four upload writes at once. A starting write
+scheduled its successor before `UploadScheduler` had counted it, so the uploads never took turns. The unit test's writes had no successors.
+
+The second cause is the scheduler's tick of 4 ms. A thread that does not preempt a bulk thread when it wakes waits until then. In a C program, a message passed
+through six threads while nine at nice 10 saturated 4 CPUs, with one run of 1.2 s each:
+
+| Bulk threads | p99 (ms) | Their CPUs beside four busy loops, roughly |
+|---|---|---|
+| Nice 10 | 2.8 | 1.5 |
+| ... and a slice of 300 µs for the others | 2.3 | 1.1 |
+| ... with `SCHED_BATCH` and a slice of 100 µs; of 20 ms | 4.0; 3.3 | 1.3; 1.0 |
+| `SCHED_IDLE` | 0.8 | 0.55 |
+| **Nice 10, and `sched_yield` every 200 µs** | 0.7 | 0.7 |
+
+`bench overload bulk --protocol native --window 3` with a short warm-up, on 4 of 32 vCPUs. One run each, GET/PUT p99 in ms:
+
+| Servers | Baseline | Beside downloads | Beside uploads | Uploads completed | CPUs withheld |
+|---|---|---|---|---|---|
+| Before | 0.5/1.9 | 2.3/3.5 | 2.6/15.7 | 118 | 0 |
+| Yielding | 1.1/2.5 | 3.0/7.0 | 2.8/17.3 | 110 | 0.24 |
+| Yielding, with `--window 2`, and traced during the uploads | 0.7/1.8 | 1.5/2.8 | 3.0/15.7 | | 0.01 |
+| **Yielding, and uploads take turns** | 0.5/1.7 | 1.1/2.5 | 1.5/4.6 | 96 | 0.02 |
+
+Yielding gains about 1 ms beside downloads, judged by the undisturbed runs, which is less than a busy host costs. Its price is about half of the transfers' share
+of CPUs that other work saturates. The turns gain 11 ms for a fifth of the upload rate, and only while a store has small writes.
+Direct writes of 256 KiB with a sync after each MiB gave the C program 2.0 ms at the same rate; the store does not use them yet.

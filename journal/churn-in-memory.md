@@ -95,4 +95,22 @@ CPU time, partly in the interpreter. At the addition the compilers take 3 to 4 c
 
 `PartitionSync` no longer evaluates the cover rule for a partition without former holders. Its update was 30% of an adoption's samples; the change was not timed alone.
 
-The final code has not run on a guest without withheld time, so whether it passes there is unknown. `-XX:+SkipTier2IfPossible` and a ramp of an added node's load are untried at this rate.
+`ad677f8` then alternated with `d3e4115` at 135,000 ops/s on the disk, and all runs were correct. Its worst windows had 99/172 ms (9 CPUs withheld), 5.2/13.1 and 4.9/29.2, against
+100/169 (11 withheld), 5.1/15.0 and 4.4/42.0. At 450,000 in memory its first run shed or failed 2.7 million operations (9 withheld), and the others were correct with 11.0/22.5 and 10.8/19.8.
+
+## The collector again
+
+On a further guest, `ad677f8` passed at 450,000 in memory with 7.5/17.9 ms (0.1 CPUs withheld). With yielding bulk threads (bulk-transfers.md), the ramp (warm-up.md) and JVM logs,
+it passed with 9.2/19.5 (0.7 withheld). Those logs showed four young collections a second of over 3 ms, which is more than the 1% that a p99 ignores.
+
+`LazyDigestSet` had assumed that lookups are rare. But `churn.json` has existence checks of recent blobs, so every digest became an object after all. `FlatDigestSet` creates none.
+The first 14 s of the workload, one run each:
+
+| Servers | Young collection, median; p90 (ms) | Bytes that survive two | Server CPU (s) |
+|---|---|---|---|
+| `LazyDigestSet`, under the profiler; without it the pauses were similar | 3.4; 6.9 | 428,000 | |
+| **`FlatDigestSet`** | 1.9; 3.1 | 158,000 | 180 |
+| ... and huge pages for `malloc`, since index lookups are 9% of the loops' time (not kept) | 1.9; 3.2 | 167,000 | 186 |
+
+The drain's first second stays at 16 to 19 ms. For about 300 ms, map adoption and the first pulls add work to loops that are 80% busy, while the compilers take a
+further core or two. Three quarters of a node's allocation are copies of small blobs: from the page cache, from `HotBlobCache`, and from requests. Lending them instead was not tried.

@@ -114,3 +114,10 @@ A key store without PBKDF2 removes a tenth of the start's profile. It was not ti
 - The peak is the best of nine samples of 2.5 s, and the goodput is a mean. The gateway is still compiling after the warm-up: one run's
   three passes peaked at 19,500, 26,100 and 31,900 ops/s, with the surge between the last two.
 - The effect of the client's changes on churn is not measured.
+
+## HTTPS on 32 cores again
+
+Two runs gave 44 and 69%. The host withheld 1.2 CPUs on average in the first, and 2 to 5 during most of the surge in the second. In the first, the peak itself then stayed at half, so the normal load kept failing.
+In the second, the handshake threads had 8% of the servers' time during the surge and the optimizing compilers 6%, so 90% is out of reach on a quiet host too, unless batching makes up for it.
+The handshakes cost more than the throttle's rate explains. The likely cause is that it applies only at instants when all loops are congested. Holding it for a second was not tried,
+since it would also slow the return of 10,000 clients to a cold node.

@@ -42,3 +42,7 @@ intrinsic; one C2 thread needs 14 to 38 s, since the hash waits in its queue; an
 About 1 s of each command is the start of the JVM. Generating the codecs on a second thread took a put of one tiny tree from 1.03 to 0.84 s
 (medians of 12 alternating runs). Training the cache with the help of all commands made every start verify Bouncy Castle's signed jars, which
 took 0.2 s in the class log. `-XX:-AOTClassLinking` gained nothing.
+
+## On an idle guest with 32 vCPUs
+
+Three runs of `bin/bench-tree` took 4.3, 5.6 and 7.9 s to put, and 1.9, 1.7 and 1.8 s to get. A put syncs 3 GiB to the one disk, and missed its 5 s twice.

@@ -70,7 +70,7 @@ ephemeral range. So the cluster never started, and the gain is unknown. A cheape
 ## Not tried
 
 Many traps are at call sites whose receivers are lambdas or generated codecs, and in the classes that the JVM generates for a pattern `switch`, as in `StorageNode.handleRequest` and
-`ConnectionAdmission`. The cache seems to keep no profile of those classes. A ramp of a new node's share of the load was not built.
+`ConnectionAdmission`. The cache seems to keep no profile of those classes.
 
 ## Eager compilation
 
@@ -90,3 +90,16 @@ without paced polls. "Slices" gives the loops, commit threads and collector a sc
 
 Eager compilation nearly halves the drain's spike, and is now on, although the option is experimental. The scheduler changes are within the noise, and were applied from outside, so there is no code of them.
 The price is about 7,000 C1 compilations at each start. Their effect on a restart under load was not timed.
+
+## A ramp of a restarted node's reads
+
+Two runs of `churn.json` at 450,000 ops/s in memory missed only the window of the patched node's restart. The guess was that the cold node gets its reads too soon.
+Commit "Give a restarted node its reads back over 10 seconds", reverted, has clients return them by digest. With a node killed at 1 s and restarted at once, one run each:
+
+| Clients | GET p99 in seconds 2 to 7 (ms) | CPUs withheld |
+|---|---|---|
+| With the ramp | 8, 28, 11, 9, 11, 9 | 2.1 |
+| **Without** | 18, 10, 4, 4, 4, 5 | 0.3 |
+
+The first run is disturbed, but the second shows that the guess was wrong: without a ramp, latency is normal 3 s after the kill. In a whole run the slow seconds were
+49 to 53, before the `resume`, while the new JVM's compilers took CPUs from the other nodes' loops. A resumed node also gets reads only as it catches up.
