@@ -87,3 +87,16 @@ What failed:
 A node sends at most one probe a millisecond, and a relay one batch in up to 1.8 ms, or sooner if it is full. `majority_probe_rate` sets the number of
 relays: at the default, 72 with 3 members and 90 with 5. In a smaller cluster each node is its own. A batch goes to a bare majority, and
 for 10 s after a timeout to one member more. While datagrams fail, probes use RPC, at a spacing that the members set for the same rate.
+
+## A slow loop failed its own checks
+
+Nodes with a working network refused writes with `NO_QUORUM` for seconds. The fourth series in `scale.md` has the runs, and the pings that made an iteration of their loops
+take 0.5 to 7 s. The check turned that delay into a refusal in three ways:
+
+| Defect | Evidence | Change |
+|---|---|---|
+| Netty reads 16 datagrams an iteration, but every ready TCP socket. Gossip shares the port. This was a regression of the datagrams | In 30 s, one node's kernel dropped 1,360 datagrams, and none of its 20 probes succeeded. `DatagramBacklogTest` read 16 of 100 | Up to 1,024 an iteration, and a larger socket buffer |
+| An answer was discarded after 500 ms | That node discarded 9 late answers, and 21 of its 35 RPC probes timed out | A datagram's answer counts for 2 s. The RPC timeout is unchanged |
+| The timeout of 1 s included the loop's own delay, and could run before the answers were read | `SlowNodeTest` got `NO_QUORUM` after a pause of 1.2 s | A write also waits for 4 runs of the timer |
+
+A write still needs answers to a probe sent after its arrival, so P9 is unchanged. The changes were not measured separately on machines.

@@ -244,9 +244,60 @@ saturated, and compilers had used about 40% of the nodes' CPU time on the one th
 
 GET p99 doubled too in the two bad windows with datagrams, so those were probably short of CPU. The nodes of a machine used 0.78 cores with datagrams, and 0.63 with TCP.
 
+## Fourth series: what kept a slow node slow
+
+24 storage machines, 5 members with 2 cores, 10 generators, 1,000 TLS clients, 2,048 partitions and 45,000 ops/s. Both builds had temporary
+counters of requests and of the loop's lag. The old build is `2ee1f31e`, and the new one has the four commits that end in `867b9a57`.
+
+### The cause of `NO_QUORUM`
+
+The logs of the run with 225 failures were not kept, so this is the cause of the same symptom in new runs. Two runs of the events with the old build had no failed operation, but
+restarted nodes refused writes for up to 1.7 and 3.0 s. In another run, a node on a slow host **refused writes for 51 s, beginning at normal load**. In 30 s it got 116,320 pings, 14,271 writes and 203
+reads, and accepted 960 connections. Its TLS thread used about as much CPU time as its loop. Healthy nodes got about 52,000 reads, so avoiding the node had doubled its requests.
+
+| Amplifier | Change | In a unit test: before; after |
+|---|---|---|
+| A client probed an avoided node whenever routing considered it, which is for three times as many reads as the node serves | A failed probe defers the next by up to 8 operations for each node, or 10 s | Requests to a slow node: 147; under 71 |
+| Each slow request caused a ping, and pairs of pings through relays. Peers got 67,707 relay requests in those 30 s | A budget of 2 a second and 1 for 50 operations. Polls for a map have another | Pings for 1,000 reads: 636; under 250 |
+| Relays forwarded every ping | One in flight for each target | 100; 1 |
+| A ping summed the statistics of all partitions, and is never shed | It reads only the disk's state | |
+| A stalled read asked all replicas without the hedge budget | It needs the budget | |
+| Retries every 200 ms | After the first second, one a second, and more within a budget | Attempts for each write: 15.8; 14.1 |
+| A connection was replaced after 1 s of silence | It stays for up to 16 s while the peer's kernel acknowledges | |
+
+`majority-check.md` has the defects of the check itself. We had expected retries and failovers to be the main amplifiers, since only they had counters. The retry budget gains little in its test, where
+the request window already paces the attempts.
+
+### Before and after
+
+Each run had a hot blob (`hot-small-blobs.md`), then 8 busy processes on each of two storage machines for 12 s, and then 180,000 ops/s for 8 s. The builds alternated on the same machines. The
+changes were not measured separately. One more run of the old build offered no load, by a mistake in its start.
+
+| | Before | After |
+|---|---|---|
+| Two slow nodes: failed operations | 356; 290; 182 | 0; 0; 0 |
+| Of those, `NO_QUORUM` | 108; 13; 43 | |
+| Longest refusal of writes, s | 5.7; 0.9; 3.3 | None |
+| Pings a second at the node with the most | 4,431; 4,364; 3,659 | 1,333; 1,278; 1,405 |
+| Connections accepted | 3,005; 3,365; 3,508 | 1,176; 1,185; 1,219 |
+| Surge: GET p99 of the median second, ms | 815; 1,028; 1,679 | 187; 653; 278 |
+| Pings a second at all nodes | 53,633; 53,130; 57,202 | 16,302; 16,709; 16,518 |
+| GET p99 in the second after it, ms | 23; 502; 999 | 42; 79; 27 |
+
+The remaining connections were not examined. On these machines the old build also recovered after each trigger, so **the lasting collapse of a whole cluster was not reproduced**, only that of one node.
+
+| The events in 60 s, one run each on the same machines | Before | After |
+|---|---|---|
+| Failed; permitted | 0; 621 | 0; 482 |
+| Refusals of writes | 4, of up to 3.0 s | None |
+| GET and PUT p99 of the worst window | 96 and 315 ms | **471 and 819 ms** |
+| Cores that a generator lost to other guests: mean; worst second | 0.47; 1.9 | 0.78; 3.0 |
+| Cores of a generator's client threads; of a node's loop | 0.66; 0.28 | 0.66; 0.28 |
+
+The new build's tail was worse. The equal CPU time and the stolen time point to the hosts, but one pair cannot show that. **Nothing was run again at 240 machines.**
+
 ## Not tried
 
-- Serving a popular small blob from more than its three replicas.
 - Accepting a node's `DOWN` and `UP` less often while many nodes are overloaded.
 - Keeping the leader's connections to the nodes open, for the first admin call after a quiet minute.
 - Asking two members first in an existence check. By count, those checks are a sixth of the requests in `fleet.json`.
