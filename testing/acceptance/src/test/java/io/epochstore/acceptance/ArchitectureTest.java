@@ -25,6 +25,7 @@ class ArchitectureTest {
     /** The classes that connect protocol logic to real clocks, threads, sockets and files. */
     private static final Pattern ADAPTER_CLASSES = Pattern.compile(String.join(
             "|",
+            "io\\.epochstore\\.core\\.process\\.ThreadPriority.*",
             "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
             "io\\.epochstore\\.node\\.(process|gateway)\\..*",
             "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",
