@@ -154,7 +154,7 @@ class RpcTest {
     }
 
     @Test
-    void keepsTheConnectionToAServerThatIsOnlySlow() throws IOException {
+    void keepsTheConnectionToASlowServerUntilTheMaxSilenceTimeout() throws IOException {
         assumeTrue(Epoll.isAvailable());
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             Endpoint server = new Endpoint("node-1", HOST, listener.getLocalPort());
@@ -167,6 +167,10 @@ class RpcTest {
 
                 socket.setSoTimeout(300);
                 assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketTimeoutException.class);
+
+                socket.setSoTimeout(
+                        (int) TIMEOUT.plusNanos(SilenceTimeout.MAX_NANOS).toMillis());
+                socket.getInputStream().readAllBytes();
             }
         }
     }
