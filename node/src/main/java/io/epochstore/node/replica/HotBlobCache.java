@@ -77,14 +77,25 @@ public final class HotBlobCache {
         if (!hasDigest(page, offset, digest)) {
             return null;
         }
+        int start = page.arrayOffset() + offset + HEADER_BYTES;
+        byte[] content = Arrays.copyOfRange(page.array(), start, start + page.getInt(offset + LENGTH_OFFSET));
         if (page.getLong(offset + REMOVAL_COUNT_OFFSET) != removalCount.getAsLong()) {
-            if (isHeld == null || !isHeld.test(digest)) {
+            // The record may come from a damaged copy that passed its CRC32C, and that the store has since replaced.
+            if (isHeld == null
+                    || !isHeld.test(digest)
+                    || !Digest.compute(content).equals(digest)) {
                 return null;
             }
             page.putLong(offset + REMOVAL_COUNT_OFFSET, removalCount.getAsLong());
         }
-        int start = page.arrayOffset() + offset + HEADER_BYTES;
-        return Arrays.copyOfRange(page.array(), start, start + page.getInt(offset + LENGTH_OFFSET));
+        return content;
+    }
+
+    void removeBlob(Digest digest) {
+        int index = findSlotIndex(digest);
+        if (hasFingerprint(slots[index], digest)) {
+            slots[index] = 0;
+        }
     }
 
     /** Records that the store has served {@code content}, a whole blob of up to {@link Limits#MAX_INLINE_BYTES}. */

@@ -95,6 +95,7 @@ public final class ReadHandler {
 
     /** Verifies the copy, since the fault may be another node's or the reader's. Sync repairs one that is damaged. */
     public void handleDamageReport(Digest digest, Consumer<Response> responder) {
+        cache.removeBlob(digest);
         if (reportedDigests.size() < MAX_REPORTED_COPIES && reportedDigests.add(digest)) {
             context.store().verifyBlob(digest, _ -> reportedDigests.remove(digest));
         }

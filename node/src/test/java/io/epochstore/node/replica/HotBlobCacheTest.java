@@ -41,6 +41,31 @@ final class HotBlobCacheTest {
     }
 
     @Test
+    void dropsTheContentOfADamagedCopyThatWasReplaced() {
+        Digest digest = Digest.compute(createContent(100));
+        byte[] damagedContent = createContent(100);
+        cache.recordRead(digest, damagedContent);
+        cache.recordRead(digest, damagedContent);
+
+        // The removal count changes, and the store holds the blob again.
+        removedDigests.add(Digest.compute(damagedContent));
+
+        assertThat(cache.findBlob(digest)).isNull();
+    }
+
+    @Test
+    void removesOnlyTheGivenBlob() {
+        byte[] kept = createContent(100);
+        Digest keptDigest = admitBlob(kept);
+        Digest removedDigest = admitBlob(createContent(100));
+
+        cache.removeBlob(removedDigest);
+
+        assertThat(cache.findBlob(removedDigest)).isNull();
+        assertThat(cache.findBlob(keptDigest)).isEqualTo(kept);
+    }
+
+    @Test
     void distinguishesDigestsWithTheSameSlotAndFingerprint() {
         Digest digest = admitBlob(createContent(100));
 
