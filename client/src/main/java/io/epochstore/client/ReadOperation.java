@@ -46,6 +46,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     /** A request that has timed out is probably still in its node's queue. */
     private boolean hasTimedOut;
 
+    private boolean hasReservedHedge = true;
+
     ReadOperation(
             OperationContext context,
             ReadQuery query,
@@ -192,8 +194,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTick() {
-        boolean isCharged = isQueued();
-        if (isCharged && !context.router.getHedgePolicy().tryAcquireHedge()) {
+        boolean isReserved = tryAcquireReservedHedge();
+        boolean isCharged = isReserved || isQueued();
+        if (isCharged && !isReserved && !context.router.getHedgePolicy().tryAcquireHedge()) {
             return;
         }
         permitFreshEpochRetry();
@@ -217,7 +220,18 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         finish(createLookupError(failure), null);
     }
 
-    /** With {@code isCharged}, this tick has already taken a hedge from the budget. */
+    /**
+     * Each read has one hedge outside the budget, in the second half of its timeout. Otherwise other reads could take the whole
+     * budget, and this one would fail without having asked a reachable holder. See {@code journal/simulator-findings.md}.
+     */
+    private boolean tryAcquireReservedHedge() {
+        boolean isDue =
+                hasReservedHedge && isStalled() && context.loop.readNanos() - startNanos >= context.timeoutNanos / 2;
+        hasReservedHedge &= !isDue;
+        return isDue;
+    }
+
+    /** With {@code isCharged}, this tick has already taken a hedge. */
     private void hedge(ReplicaAnswers current, boolean isCharged) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
             if (current.getAnswer(index) == Answer.PENDING) {

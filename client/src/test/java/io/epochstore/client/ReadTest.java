@@ -121,6 +121,21 @@ class ReadTest {
     }
 
     @Test
+    void everyReadAsksTheOnlyResponsiveNodeAlthoughTheHedgeBudgetIsEmpty() {
+        cluster.suspectedNodeIds.addAll(List.of(1, 2, 3));
+        cluster.delayResponses(1, _ -> Duration.ofSeconds(10));
+        cluster.delayResponses(2, _ -> Duration.ofSeconds(10));
+        List<GetResult> results = new ArrayList<>();
+
+        for (int index = 0; index < 900; index++) {
+            cluster.client.get(cluster.storeBlob(createContent(index, 100), 1, 2, 3), results::add);
+        }
+        cluster.waitUntilIdle();
+
+        assertThat(results).filteredOn(GetResult.Found.class::isInstance).size().isEqualTo(900);
+    }
+
+    @Test
     void answersNotFoundFromThreeMembersWithoutTheLedger() {
         assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
         assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(3);
