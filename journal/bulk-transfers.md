@@ -132,3 +132,6 @@ through six threads while nine at nice 10 saturated 4 CPUs, with one run of 1.2 
 Yielding gains about 1 ms beside downloads, judged by the undisturbed runs, which is less than a busy host costs. Its price is about half of the transfers' share
 of CPUs that other work saturates. The turns gain 11 ms for a fifth of the upload rate, and only while a store has small writes.
 Direct writes of 256 KiB with a sync after each MiB gave the C program 2.0 ms at the same rate; the store does not use them yet.
+
+**The 4.6 ms did not repeat.** On another guest, `128b8be` had 12.7, 28.5 and 17.2 ms beside uploads, over 10 s instead of 6. Those runs wrote more than that disk takes at its higher
+rate, which is the likely cause. The old scheduler did not run beside them.

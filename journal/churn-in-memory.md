@@ -114,3 +114,13 @@ The first 14 s of the workload, one run each:
 
 The drain's first second stays at 16 to 19 ms. For about 300 ms, map adoption and the first pulls add work to loops that are 80% busy, while the compilers take a
 further core or two. Three quarters of a node's allocation are copies of small blobs: from the page cache, from `HotBlobCache`, and from requests. Lending them instead was not tried.
+
+`128b8be` alternated with `d3e4115` at 450,000 in memory on another guest. All runs were correct, and none passed.
+
+| | `d3e4115` | `128b8be` |
+|---|---|---|
+| Worst GET p99 (ms) | 26.1; 12.7; 14.8 | 20.5; 12.8; 10.2 |
+| Worst PUT p99 (ms) | 42.2; 31.0; 30.7 | 32.5; 26.1; 19.2 |
+| Server CPU (s) | 864; 913; 915 | 865; 872; 866 |
+| Settled after (s) | 6.2; 2.4; 5.8 | 11.3; 10.8; 10.2 |
+| CPUs withheld | 3.1; 0.1; 0.2 | 1.1; 0.1; 0.4 |

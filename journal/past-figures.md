@@ -114,3 +114,172 @@ existence checks from `0ddd084`. The rows in memory have `--dir /dev/shm/bench` 
 | The same in memory | 1,328; 1,364; 1,359 | Met: 86% |
 | One 4 GiB upload, digest known (MB/s) | 283†; 529†; 144 | Missed: 18%. Its three copies share the one disk, which permits 640 to 710 MB/s at its high rate, and 130 to 200 at its low rate |
 | The same in memory | 906; 927; 885 | Missed: 58%. Each replica's hasher and writer [need 0.8 to 0.9 ms for a MiB](large-blobs.md#the-profile-of-an-upload), the target permits 0.95, and neither is busy all the time |
+
+## Removed when the manual was shortened
+
+Existence checks, drain and repair, hot blobs and failures, uncached data, the command line and write forwarding were measured with release 0.1.0. The rest is from before `ad677f8`.
+
+### Churn goodput
+
+**No run of `churn.json` below meets the p99 limits of 10 ms (GET) and 25 ms (PUT).** The host withheld CPU time in all of them, and that lengthens the tail.
+No answer was wrong.
+
+```sh
+bin/epochstore bench workloads/churn.json --server-cpus 0-15 --dir /dev/shm/bench    # also --rate-scale X, --tls
+bin/epochstore bench disk workloads/churn.json --moved 6GiB
+```
+
+| Storage | Ops/s | Worst window GET p99 (ms) | PUT p99 (ms) | Slowest (ms) | Server CPU (µs/op) | CPUs withheld |
+|---|---|---|---|---|---|---|
+| Memory, which is not durable | 450,000 | 101; 31; 51 | 144; 47; 74 | 463; 190; 231 | 31; 30; 31 | 3.7; 3.6; 2.7 |
+| Memory, with TLS | 225,000 | 15.9 | 25.3 | 121 | 62 | 0.8 |
+| One disk for all nodes | 180,000 | 10.5 | 25.1 | 92 | 68 | 1.0 |
+| That disk alone, without Epochstore | The writes of 450,000 | | 418 | | | 0 |
+
+In the first run the generator shed some operations, and one event missed the settle timeout. No operation failed in the others.
+Over HTTPS, 16 cores are saturated at about 87,000 ops/s of this workload. The [journal](churn-in-memory.md#on-32-cores) has the profile of the slow seconds.
+
+### Cost of verification and leases
+
+Medians of three alternating runs of `workloads/misses.json`, `duplicates-small.json` and `duplicates-large.json`, with `--server-cpus 0-15` and cached blobs.
+They compare release 0.1.0 with the same data path under the present [protocol](../docs/protocol.md).
+
+| Measure | Without | With |
+|---|---|---|
+| Server CPU for a miss (µs) | 54.7 | 56.6 |
+| Server CPU for a duplicate PUT of 4 KiB (µs) | 167 | 197 |
+| Median latency of a duplicate PUT of 16 MiB (ms) | 1.8 | 23.7 |
+
+### Streams and existence checks
+
+```sh
+bin/epochstore bench micro stream --stream-size 4GiB --preload 10 --server-cpus 0-11 --dir /dev/shm/bench
+bin/epochstore bench micro exists --warmup 6 --duration 2 --server-cpus 0-11
+```
+
+| Measure | Runs | Limit |
+|---|---|---|
+| One 4 GiB download from memory (MB/s) | 1,249; 1,291; 1,316 | One core's SHA-256 rate, about 1,570 |
+| One 4 GiB upload to memory, digest known (MB/s) | 869; 894; 899 | Each replica's [hasher and writer](large-blobs.md#the-profile-of-an-upload). On the one disk, its three copies permit at most 710 |
+| Existence checks, in batches of 1,000 saved blobs (digests/s) | 6.4 million in each | |
+
+### Drain and repair on an idle cluster
+
+```sh
+bin/epochstore bench micro drain repair --nodes 12 --racks 12 --size 1MiB --preload 8000 --set down_timeout=3s --idle 10 --server-cpus 0-11
+```
+
+Each run removes one node, which holds 2.1 to 3.7 GB. The time is from the request until the cluster is settled, and the repair and wave
+settings are the defaults. Sources and receivers share the disk, on which six `dd` processes copy 1,443, 1,225 and 1,325 MB/s.
+
+| | MB/s | Of the disk's copy rate | Bytes moved over the minimum |
+|---|---|---|---|
+| Drain | 1,170; 1,347; 1,460 | 102% | 1.00 in each run |
+| Repair, after the drains | 747; 867; 850 | 64% | 1.00 in each run |
+| Repair alone, on another guest | 1,149; 1,309; 1,476 | 99% | 1.00 in each run |
+
+Before the repairs that follow the drains, 32 GB had been written, so the likely cause of their lower rate is the disk's.
+
+### Hot blobs, failures and the cost of the promises
+
+```sh
+bin/epochstore bench micro get --nodes 10 --racks 10 --concurrency 1024 --warmup 6 --duration 3 --hot-fraction 0.5 --server-cpus 0-11
+bin/epochstore bench workloads/failover.json --rate-scale 4.5 --server-cpus 0-11
+bin/epochstore bench micro put --concurrency 1024 --preload 1000 --warmup 4 --duration 2 --idle 3 --server-cpus 0-11 --set lease_time=10s
+```
+
+| Measure | Runs | Note |
+|---|---|---|
+| GET/s when one blob takes half of the reads | 2,015,000; 2,052,000; 2,055,000 | 1,269,000; 1,471,000; 1,478,000 without that blob |
+| Slowest operation while a node is paused and one killed, at 400,000 ops/s (ms) | 33; 20; 189 | 71% of the mix's peak |
+| The same at 450,000 ops/s, on another guest | 2,310; 58; 2,736 | The load writes 650 MB/s, and in the slow runs a disk write took 14 to 18 ms instead of 0.4. No operation failed |
+
+| 4 KiB PUT on 6 nodes, alternating | PUT/s | Server CPU (µs) |
+|---|---|---|
+| With the majority check (default) | 126,800; 143,800; 145,000 | 58; 53; 53 |
+| With `lease_time=10s` | 137,900; 136,400; 140,000 | 47; 49; 47 |
+
+So the majority check costs about 6 µs of a PUT, and no throughput. Stale epochs are cheap too: the churn runs at 135,000 ops/s had 144 to
+158 epochs, and 17,000 to 21,000 write retries of all causes for 0.9 million PUTs.
+
+### Overload
+
+**A cluster keeps serving in each [overload scenario](../docs/benchmark.md#overload-scenarios), but misses most of their rate and latency targets.** No answer was
+wrong, no blob was lost, every operation completed, and no node's resident set exceeded 773 MiB of the permitted 2 GiB.
+
+```sh
+bin/epochstore bench overload --runs 3 --base-port 10000
+```
+
+These figures are from KVM guests with 8 AMD EPYC vCPUs, 31 GiB of memory and one virtual disk. Three nodes and a ledger member shared 2 CPUs and
+the disk, with TLS, and the generator had the other 6. Each scenario ran on its own guest, and each run of `slow` did.
+
+| Scenario | Figure | Target | Native | HTTPS |
+|---|---|---|---|---|
+| `surge` | Peak, in thousands of ops/s | | 123; 114; 107 | 28; 25; 26 |
+| | Goodput, % of the peak | 90 | 82; 85; 92 | 82; 106; 64 |
+| | The same for PUTs alone | | 19; 4; 27 | 60; 82; 76 |
+| | GET p99 from 2 s after the fall (ms) | Twice the baseline | 6.1; 6.9; 11 | 8.6; 13; 16 |
+| | Its baseline | | 8.9; 22; 45 | 9.5; 16; 30 |
+| `restart` | Seconds from the kill until all 10,000 clients are served | 10 | 12.0; 11.5; 12.8 | 14.9; 13.5; 13.9 |
+| | The same with `--server-cpus 0-3`, on another guest | 10 | 7.9; 5.2; 7.4 | 10.1; 5.5; 9.1 |
+| `uploads` | Saved of 1,000 | All | All | All |
+| | MB/s | | 126; 122; 156 | 88; 86; 91 |
+| | % of the best rate | 80 | 57; 55; 65 | 78; 75; 84 |
+| `slow` | Small GET p99 (ms) | 5 to 7.1 | 7.9; 3.5; 3.2 | 21; 3.2; 6.1 |
+| | Small PUT p99 | 5.1 to 16 | 22; 13; 12 | 45; 8.8; 13 |
+| `bulk` | Small GET p99 beside downloads | 5 to 5.2 | 5.3; 6.3; 6.0 | 10; 6.6; 8.9 |
+| | Small PUT p99 beside downloads | 6.2 to 13 | 15; 17; 18 | 17; 16; 18 |
+| | Small GET p99 beside uploads | 5 to 5.2 | 7.1; 5.5; 11 | 9.4; 10; 15 |
+| | Small PUT p99 beside uploads | 6.2 to 13 | 315; 158; 387 | 21; 22; 28 |
+
+A p99's target depends on its run's baseline. Every PUT p99 of `slow` and `bulk` misses its own.
+
+| Limit | Cause |
+|---|---|
+| Goodput in a surge | In part, the peak is the best of nine samples of 2.5 s, and the goodput is a mean |
+| HTTPS goodput in a surge. One run offered only 2.4 times the peak, which rose meanwhile | The first five seconds include handshakes and recompilation |
+| A restart on 2 CPUs | The node listens after 2 s. Handshakes and the compilers then take three quarters of its time. The generator's client threads are near their limit too |
+| The rate of an upload burst | The burst runs on code that is still being compiled, and the best rate is measured afterwards |
+| Small requests beside transfers | Bulk transfers saturate the 2 CPUs. Native uploads also saturate the disk, where a small PUT's sync then waits |
+
+The servers need spare CPU time for slow clients. On a guest that they saturated, 45% of the small HTTPS requests
+[failed in one of two runs](overload-scenarios.md#before-and-after).
+
+### Data larger than the page cache
+
+`bench micro get --preload 500000 --zipf 0 --concurrency 64 --set scrub_rate=0` ran in a memory cgroup, first without a limit and then
+with 500 MiB of page cache for all nodes. The blobs are 2 GB, and 6 GB with their copies. Meanwhile another client read one cached blob
+over HTTP, one request at a time.
+
+| | All cached | 500 MiB of cache |
+|---|---|---|
+| GET/s | 210,000; 196,800; 213,500 | 77,700; 81,600; 77,700 |
+| Device reads per GET | 0.00 in each run | 0.84 in each run |
+| p99 of the cached blob (ms) | 2.3; 2.1; 1.9 | 2.3; 2.5; 3.1 |
+
+A small GET takes at most one device read. The median p99 of cached reads rises by 0.4 ms.
+
+### Command line
+
+Seconds for `epochstore put FILE` and `epochstore get DIGEST -o FILE`, with the start of the JVM and files in memory. The command and a
+6-node cluster shared 6 CPUs of a busy guest. A put reads its file twice, since the digest decides where it goes.
+
+| File | Put | Get |
+|---|---|---|
+| 4 KiB | 0.84; 0.75; 0.96 | 0.87; 0.87; 0.97 |
+| 1 GiB | 5.3; 5.7; 5.6 | 2.6; 2.9; 3.8 |
+
+### Write forwarding
+
+By default the client sends all three copies. With `put --forward` or `forwardWrites(true)` it sends one, which a replica forwards.
+The first three rows are `bench micro put --protocol native|forwarding --server-cpus 0-11`. The others
+are `epochstore put` on the busy guest, behind `tc tbf` in a network namespace. The variants alternated.
+
+| | Direct | Forwarded |
+|---|---|---|
+| 4 KiB PUT/s | 126,800; 143,800; 145,000 | 107,200; 109,300; 112,200 |
+| Server CPU per 4 KiB PUT (µs) | 58; 53; 53 | 79; 78; 75 |
+| Server CPU per 1 MiB PUT (ms)† | 12.4; 13.9; 11.0 | 14.8; 13.8; 13.0 |
+| 256 MiB over 1 Gbit/s (s) | 8.2; 8.2; 8.3 | 3.7; 3.5; 3.6 |
+| 5,000 files of 4 KiB over 100 Mbit/s (s) | 6.7; 6.7; 6.8 | 3.0; 3.9; 3.2 |

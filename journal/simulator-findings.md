@@ -50,3 +50,9 @@ the store's listing. The model's counterexamples found nothing in the code.
   into a wrong read. It caught 4 of the 17 seeded defects, and bug 1.
 - A profile of a run is flat: no method has more than 6% of the samples. A fault phase of 6 to 24 s instead of a fixed
   20 s cut a seed from 28,000 steps to 18,000.
+
+## Seed 10042151: a read that never asked its holder
+
+The only reachable holder had restarted without a ledger, so the client avoided it, as it did the silent replicas. A read timed out at another node. Each further request
+then needed the hedge budget, and the read failed after 5 s without having asked the holder. No answer was wrong. The budget had lately been cut from 50 to about 5 a second for a
+slow client (scale.md). Each read now has one hedge of its own, halfway to its timeout. In the unit test, 487 of 900 such reads succeeded before, and all do now.
