@@ -27,3 +27,8 @@ After a power loss of all servers, writes failed for 40 to 55 s, and intermitten
 ## Not covered
 
 The second check had no change of ledger members, upgrade, credential rotation, clock fault, full disk, blob above 2.5 MB, or more than seven storage nodes.
+
+## Repetition after the fixes
+
+The first repetition on one machine, at `a0c9003`, shared its CPUs with other work, and reached the check's overall timeout in the tenth of 13 scenarios, without another violation.
+At `0fe8c72` all 13 passed, in three groups. The run on 12 machines was not repeated. Of 100,000 new simulator seeds at `665d447`, one failed (simulator-findings.md).

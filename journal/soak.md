@@ -124,3 +124,11 @@ of the second, the nodes' resident memory rose by 3.1, 3.5 and 1.1 MiB and the l
 Both passed at their first attempts, on 5 and 4 CPUs, with 1.18 and 1.14 million operations, none wrong or failed. In the last third of the second, the nodes' resident
 memory rose by 4.2, 6.5 and 2.4 MiB and the live heap by 0.7, and threads and file descriptors were level. Reclaimable space rose by 4 to 5 MiB a node, to at most 25.
 No partition was unsettled after a round.
+
+## The hour at `665d447` failed
+
+It ran on 4 CPUs of a busy machine, with 1.08 million operations in 39 rounds, none wrong or failed. But the copies beyond three grew: their medians by third were 0.7, 10.7 and 14.8% of all
+copies, and the maximum 21%, against a limit of 15%. All other gauges passed.
+
+The surplus also fell between rounds, once from 18.7 to 8.0%, so copies are released. The likely cause is that a release now waits for the members to verify the partition
+(verified-release.md), three tasks at a time, and falls behind continuous churn as partitions grow. That is not verified, and nothing was changed.
