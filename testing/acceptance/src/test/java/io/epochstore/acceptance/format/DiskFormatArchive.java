@@ -10,9 +10,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The archive of data directories that pins version 1 of the disk formats. */
+/** The archives of data directories that pin each released version of the disk formats. */
 final class DiskFormatArchive {
-    static final Path FILE = Commands.CHECKOUT.resolve("testing/acceptance/src/test/resources/disk-format-1.zip");
     static final String NODE_NAME = "node-1";
     static final String MEMBER_NAME = "ledger-1";
 
@@ -29,13 +28,18 @@ final class DiskFormatArchive {
     }
 
     static FileSystem createArchive() throws IOException {
-        Path file = Path.of("target", "disk-format-%d.zip".formatted(ProcessVersion.CURRENT.maxVersion()));
+        Path file = Path.of("target", getFileName(ProcessVersion.CURRENT.maxVersion()));
         Files.deleteIfExists(file);
         return FileSystems.newFileSystem(file, Map.of("create", true));
     }
 
-    static void extractArchive(Path outputDirectory) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(FILE)) {
+    private static String getFileName(int version) {
+        return "disk-format-%d.zip".formatted(version);
+    }
+
+    static void extractArchive(int version, Path outputDirectory) throws IOException {
+        Path file = Commands.CHECKOUT.resolve("testing/acceptance/src/test/resources", getFileName(version));
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
             copyTree(archive.getPath("/"), outputDirectory);
         }
     }

@@ -39,11 +39,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens data directories that an earlier commit wrote. A failure means that a format has changed: give it a new version
  * and a migration, and keep this archive.
  */
+@ParameterizedClass(name = "version={0}")
+@ValueSource(ints = {1, 2})
 class DiskFormatTest {
     /** Drops every request, since the addresses in the archive belong to no process. */
     private static final Transport NO_NETWORK = (_, _, _, _, _) -> {};
@@ -59,6 +64,9 @@ class DiskFormatTest {
     private final CompletableFuture<Object> uncaughtException = new CompletableFuture<>();
     private final NettyEventLoop loop = new NettyEventLoop("format-test", uncaughtException::completeExceptionally);
 
+    @Parameter
+    int version;
+
     @TempDir
     Path directory;
 
@@ -67,7 +75,7 @@ class DiskFormatTest {
 
     @BeforeEach
     void loadLedger() throws IOException {
-        DiskFormatArchive.extractArchive(directory);
+        DiskFormatArchive.extractArchive(version, directory);
         try (var member = MemberDirectory.open(directory.resolve(MEMBER_NAME));
                 var log = new OfflineLog(member, member.findIdentity(), new MemberClient(loop, NO_NETWORK))) {
             snapshotEpoch = log.replayLog(0).getEpoch();
