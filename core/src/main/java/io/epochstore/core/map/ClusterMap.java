@@ -59,6 +59,11 @@ public record ClusterMap(
         return 1 << partitionBits;
     }
 
+    /** Whether the cluster has committed version 3. Until then, members of release 0.2.0 may apply the same log. */
+    public boolean hasVersion3Rules() {
+        return clusterVersion >= 3;
+    }
+
     public boolean hasPlacement() {
         return !assignments.isEmpty();
     }

@@ -62,6 +62,10 @@ final class Draft {
         return Version1Rules.appliesTo(base);
     }
 
+    boolean hasVersion3Rules() {
+        return base.map().hasVersion3Rules();
+    }
+
     /** Returns 0 before the first placement. */
     int getPartitionCount() {
         return base.map().assignments().size();
