@@ -165,7 +165,7 @@ class DiskFormatTest {
     }
 
     private static long countFiles(Path storeDirectory, String suffix) throws IOException {
-        try (Stream<Path> files = Files.list(storeDirectory)) {
+        try (Stream<Path> files = Files.walk(storeDirectory)) {
             return files.filter(file -> file.toString().endsWith(suffix)).count();
         }
     }
