@@ -3,11 +3,12 @@
 
 build_directory=${root_directory:?}/.build
 
-# Installs the Debian package of each PROGRAM:PACKAGE argument whose program is not on PATH.
+# Installs the Debian package of each PROGRAM:PACKAGE argument whose program is not on PATH. PROGRAM may also be
+# the absolute path of any file of the package.
 install_missing_packages() {
   local pair packages=() privilege=()
   for pair in "$@"; do
-    PATH=$PATH:/usr/sbin type -P "${pair%%:*}" >/dev/null || packages+=("${pair#*:}")
+    [[ $pair == /* && -e ${pair%%:*} ]] || PATH=$PATH:/usr/sbin type -P "${pair%%:*}" >/dev/null || packages+=("${pair#*:}")
   done
   ((${#packages[@]} > 0)) || return 0
   ((EUID == 0)) || privilege=(sudo)

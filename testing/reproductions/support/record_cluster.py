@@ -1,0 +1,411 @@
+"""Runs servers from configuration files in private network and PID namespaces, with process, network and disk faults.
+"""
+import contextlib
+import hashlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+LAUNCHER = Path("bin/epochstore").resolve()
+FIRST_PORT, LAST_PORT, FIRST_GROUP_ID = 10500, 10999, 2_000_000_000
+MIB = 1 << 20
+START_TIME, START_WALL_TIME = time.monotonic(), time.time()
+
+
+class Response(NamedTuple):
+    status: int  # 0: no response; -1: the body ended short of Content-Length.
+    body: bytes
+    headers: dict
+
+    def parse_json(self):
+        return json.loads(self.body)
+
+
+def log_event(message):
+    print(f"[{time.monotonic() - START_TIME:6.1f} s] {message}", flush=True)
+
+
+def compute_digest(content):
+    return hashlib.sha256(content).hexdigest()
+
+
+def poll_until(predicate, timeout_s, interval_s=0.3):
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(interval_s)
+    return True
+
+
+def require(condition, message):
+    if not condition:
+        sys.exit(f"setup failed: {message}")
+
+
+def run_tool(*arguments, **options):
+    result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True, **options)
+    require(result.returncode == 0, f"{arguments} exited {result.returncode}: {result.stderr[-400:]}")
+    return result.stdout
+
+
+def list_ports(name):
+    """Returns the HTTP port, then the other ports of a node, member or client."""
+    kind, number = name.split("-")
+    first_port, count = {"ledger": (FIRST_PORT, 3), "node": (FIRST_PORT + 200, 2), "client": (FIRST_PORT + 480, 1)}[
+        kind
+    ]
+    return [first_port + count * int(number) + offset for offset in range(count)]
+
+
+class Cluster:
+    def __init__(self, directory, use_tls):
+        self.directory, self.use_tls, self.cluster_id = directory, use_tls, uuid.uuid4()
+        self.members, self.racks, self.processes, self.hosted_nodes = ["ledger-1", "ledger-2", "ledger-3"], {}, {}, {}
+        self.token, self.tls_context, self.paused_names, self.node_options = uuid.uuid4().hex * 2, None, set(), {}
+        self.secrets = directory / "secrets"
+        if use_tls:
+            run_tool(LAUNCHER, "credentials", "create", self.secrets)
+            run_tool(LAUNCHER, "credentials", "issue", self.secrets, "--host", "node,127.0.0.1")
+            self.token = (self.secrets / "admin.token").read_text().strip()
+            self.tls_context = ssl.create_default_context(cafile=self.secrets / "ca.pem")
+        self.write_token = (self.secrets / "write.token").read_text().strip() if use_tls else None
+        self.monitoring_token = (self.secrets / "admin-read.token").read_text().strip() if use_tls else None
+        (directory / "admin.token").write_text(self.token)
+
+    @staticmethod
+    def get_host(name):
+        return f"127.0.1.{name.split('-')[1]}" if name.startswith("ledger") else "127.0.0.1"
+
+    def format_member(self, name):
+        return f"{name}={self.get_host(name)}:{list_ports(name)[0]}"
+
+    def define_nodes(self, count, rack_count, nodes_per_process=1):
+        """Returns the new node names. A process has the name of its first node."""
+        names = [f"node-{len(self.racks) + index + 1}" for index in range(count)]
+        for name in names:
+            self.racks[name] = f"rack-{len(self.racks) % rack_count + 1}"
+        for index in range(0, count, nodes_per_process):
+            self.hosted_nodes[names[index]] = names[index : index + nodes_per_process]
+        return names
+
+    def write_configuration(self, name):
+        is_member = name.startswith("ledger")
+        members = list(dict.fromkeys(self.members + [name] * is_member))
+        lines = [f"cluster-id = {self.cluster_id}", "ledger = " + ", ".join(map(self.format_member, members))]
+        if self.use_tls:
+            credentials = self.secrets / "machines" / (name if is_member else "node")
+            if not credentials.exists():
+                run_tool(
+                    LAUNCHER, "credentials", "issue", self.secrets, "--host", self.get_host(name), "--ledger", name
+                )
+            lines.append(f"credentials = {credentials}")
+        elif is_member:
+            lines.append(f"admin-token-file = {self.directory / 'admin.token'}")
+        if is_member:
+            lines += [f"name = {name}", f"data-dir = {self.directory / name}", f"listen = {self.get_host(name)}"]
+        for node in self.hosted_nodes.get(name, []):
+            lines += [
+                f"[{node}]",
+                f"data-dir = {self.directory / node}",
+                f"rack = {self.racks[node]}",
+                f"host = {node}",
+                f"http-port = {list_ports(node)[0]}",
+                *(f"{key} = {value}" for key, value in {"capacity": "20GiB", **self.node_options}.items()),
+            ]
+        path = self.directory / f"{name}.conf"
+        path.write_text("\n".join(lines) + "\n")
+        return path
+
+    def launch_processes(self, *names):
+        for name in names:
+            heap_mib = 192 + 128 * len(self.hosted_nodes.get(name, []))
+            options = f"-Xmx{heap_mib}m -Xms64m -Xmn32m -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages"
+            with open(self.directory / f"{name}.log", "a") as log_file:
+                self.processes[name] = subprocess.Popen(
+                    [
+                        LAUNCHER,
+                        "ledger" if name.startswith("ledger") else "server",
+                        "--config",
+                        self.write_configuration(name),
+                    ],
+                    stdout=log_file,
+                    stderr=log_file,
+                    env=os.environ | {"EPOCHSTORE_JAVA_OPTIONS": options},
+                    group=FIRST_GROUP_ID + list_ports(name)[0],
+                )
+
+    def is_running(self, name):
+        return self.processes[name].poll() is None
+
+    def is_ready(self, name):
+        return self.send_request(name, "GET", "/readyz", timeout_s=3).status == 200
+
+    def start_processes(self, *names):
+        self.launch_processes(*names)
+        for name in names:
+            for server in self.hosted_nodes.get(name, [name]):
+                require(
+                    poll_until(lambda: self.is_ready(server), 120),
+                    f"{server} is not ready: {self.read_log(name)[-600:]}",
+                )
+
+    def kill_processes(self, *names, signal_number=signal.SIGKILL):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+            self.processes[name].send_signal(signal.SIGCONT)
+        for name in names:
+            self.processes[name].wait(60)
+            self.paused_names.discard(name)
+
+    def pause_processes(self, *names):
+        for name in names:
+            self.paused_names.add(name)
+            self.processes[name].send_signal(signal.SIGSTOP)
+
+    def continue_processes(self, *names):
+        for name in names:
+            self.processes[name].send_signal(signal.SIGCONT)
+            self.paused_names.discard(name)
+
+    def block_links(self, *links):
+        """Replaces all rules. A link is (senders, receivers[, protocols]), and drops what the senders initiate."""
+        rules = ["flush chain ip faults partition"]
+        for senders, receivers, protocols, *_ in ((*link, "tcp udp") for link in links if link[0] and link[1]):
+            marks = [list_ports(name)[0] for name in senders]
+            ports = ", ".join(
+                str(port)
+                for name in receivers
+                for server in self.hosted_nodes.get(name, [name])
+                for port in list_ports(server)
+            )
+            if "tcp" in protocols:
+                rules.append(
+                    f"add rule ip faults partition ct mark {{ {', '.join(map(str, marks))} }} meta l4proto tcp ct"
+                    f" original proto-dst {{ {ports} }} drop"
+                )
+            if "udp" in protocols:
+                rules.append(
+                    "add rule ip faults partition meta skgid {"
+                    f" {', '.join(str(FIRST_GROUP_ID + mark) for mark in marks)} }} udp dport {{ {ports} }} drop"
+                )
+        run_tool("nft", "-f", "-", input="\n".join(rules) + "\n")
+
+    def open_connection(self, name, timeout_s):
+        address = self.get_host(name), list_ports(name)[0]
+        return (
+            http.client.HTTPSConnection(*address, timeout=timeout_s, context=self.tls_context)
+            if self.use_tls
+            else http.client.HTTPConnection(*address, timeout=timeout_s)
+        )
+
+    def get_authorization(self, name, path=""):
+        token = (
+            self.token
+            if name.startswith("ledger")
+            else self.monitoring_token
+            if path == "/metrics"
+            else self.write_token
+        )
+        return {"Authorization": f"Bearer {token}"} if token else {}
+
+    def send_request(self, name, method, path, body=None, headers=None, timeout_s=15, connection=None):
+        """Sends a dict body as JSON. A given connection stays open unless it fails."""
+        channel = connection or self.open_connection(name, timeout_s)
+        try:
+            with contextlib.suppress(BrokenPipeError):  # An error response may precede the end of the body.
+                channel.request(
+                    method,
+                    path,
+                    json.dumps(body).encode() if isinstance(body, dict) else body,
+                    self.get_authorization(name, path) | (headers or {}),
+                )
+            response = channel.getresponse()
+            response_headers = {key.lower(): value for key, value in response.getheaders()}
+            try:
+                return Response(response.status, response.read(), response_headers)
+            except http.client.IncompleteRead as error:
+                channel.close()
+                return Response(-1, repr(error).encode(), response_headers)
+        except (OSError, http.client.HTTPException) as error:
+            channel.close()
+            return Response(0, repr(error).encode(), {})
+        finally:
+            if not connection:
+                channel.close()
+
+    def get_json(self, path):
+        """Returns a fresh answer of any member, or None."""
+        for name in random.sample(self.members, len(self.members)):
+            if name not in self.paused_names:
+                response = self.send_request(name, "GET", path, timeout_s=6)
+                if response.status == 200 and not response.parse_json().get("stale"):
+                    return response.parse_json()
+
+    def list_nodes(self):
+        return {node["name"]: node for node in (self.get_json("/v1/nodes") or {"nodes": []})["nodes"]}
+
+    def start_operation(self, operation_type, *names, **fields):
+        member = random.choice(
+            [name for name in self.members if self.is_running(name) and name not in self.paused_names]
+        )
+        response = self.send_request(
+            member, "POST", "/v1/operations", {"type": operation_type, "nodes": names, **fields}
+        )
+        require(response.status == 202, f"{operation_type} {names}: {response.status} {response.body[:600]}")
+        return response.parse_json()["id"]
+
+    def wait_for_operation(self, operation_id, timeout_s=120):
+        return poll_until(
+            lambda: (self.get_json(f"/v1/operations/{operation_id}") or {}).get("state") == "done", timeout_s
+        )
+
+    def run_operation(self, operation_type, *names):
+        require(
+            self.wait_for_operation(self.start_operation(operation_type, *names)),
+            f"{operation_type} {names} is not done",
+        )
+
+    def is_healthy(self):
+        status = self.get_json("/v1/cluster")
+        return bool(
+            status
+            and status["health"] == "OK"
+            and not status["unsettled_partitions"]
+            and not status["operations"]
+            and status["min_live_copies"] == 3
+        )
+
+    def describe_status(self):
+        status = self.get_json("/v1/cluster")
+        return status and (
+            f"epoch={status['epoch']} health={status['health']} min_live_copies={status['min_live_copies']} unsettled={status['unsettled_partitions']} "
+            f"checks={[(check['code'], check['nodes'], check['message']) for check in status['checks']]} "
+            f"operations={[(item['type'], item['nodes'], item['state'], item['partitions_left'], [blocker['message'] for blocker in item['blockers']]) for item in status['operations']]}"
+        )
+
+    def create_cluster(self, *settings, partition_count=64):
+        paths = [self.write_configuration(name) for name in self.members]
+        with ThreadPoolExecutor() as pool:
+            list(
+                pool.map(
+                    lambda path: run_tool(
+                        LAUNCHER,
+                        "ledger",
+                        "init",
+                        "--config",
+                        path,
+                        "--partitions",
+                        partition_count,
+                        *(f"--set={setting}" for setting in settings),
+                    ),
+                    paths,
+                )
+            )
+        self.start_processes(*self.members, *self.hosted_nodes)
+        self.run_operation("add", *self.racks)
+        require(poll_until(self.is_healthy, 90), "the new cluster is not healthy")
+        log_event("cluster started")
+
+    def read_log(self, name):
+        return (self.directory / f"{name}.log").read_text()
+
+    def holds_content(self, name, content):
+        """Whether a segment of the node has a record with this content of at most 1 MiB."""
+        record = hashlib.sha256(content).digest() + content
+        for path in sorted((self.directory / name / "store").glob("*.segment"), reverse=True):
+            with contextlib.suppress(OSError, ValueError), open(path, "rb") as file:
+                if record in file.read():
+                    return True
+        return False
+
+    def scan_intact_digests(self, name):
+        """Returns the digests whose content is in the node's files, verified by SHA-256."""
+        digests, store_directory = set(), self.directory / name / "store"
+        for path in [*store_directory.glob("*.segment"), *store_directory.glob("*.blobs/*.blob")]:
+            with contextlib.suppress(FileNotFoundError):
+                data = path.read_bytes()
+                view = memoryview(data)
+                if path.suffix == ".blob":
+                    digests.add(
+                        compute_digest(
+                            b"".join(view[offset + 64 : offset + 64 + MIB] for offset in range(0, len(data), 64 + MIB))
+                        )
+                    )
+                    continue
+                # The high bytes of the write time, at header offset 24, locate records next to punched holes.
+                for time_prefix in {
+                    (int(seconds * 1000) >> 24).to_bytes(5, "big") for seconds in (START_WALL_TIME, time.time())
+                }:
+                    index = data.find(time_prefix, 24)
+                    while index >= 0:
+                        length = int.from_bytes(data[index - 15 : index - 12], "big")
+                        if (
+                            data[index - 16] == 1
+                            and compute_digest(view[index + 40 : index + 40 + length])
+                            == data[index + 8 : index + 40].hex()
+                        ):
+                            digests.add(data[index + 8 : index + 40].hex())
+                            index += length
+                        index = data.find(time_prefix, index + 1)
+        return digests
+
+
+@contextlib.contextmanager
+def open_cluster(use_tls=False, log_directory=None):
+    """Re-executes the script in new namespaces, whose end also ends every process that it started."""
+    if os.getpid() != 1:
+        os.execvp(
+            "unshare",
+            [
+                "unshare",
+                "--net",
+                "--mount",
+                "--pid",
+                "--fork",
+                "--kill-child",
+                "--mount-proc",
+                sys.executable,
+                "-B",
+                *sys.argv,
+            ],
+        )
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    run_tool("ip", "link", "set", "lo", "up")
+    marks = ", ".join(f"{FIRST_GROUP_ID + port} : {port}" for port in range(FIRST_PORT, LAST_PORT + 1))
+    run_tool(
+        "nft",
+        "-f",
+        "-",
+        input=f"""table ip faults {{
+        chain partition {{ }}
+        chain output {{
+            type filter hook output priority 0;
+            ct direction original ct mark 0 ct mark set meta skgid map {{ {marks} }}
+            jump partition
+        }}
+    }}\n""",
+    )
+    directory = Path(tempfile.mkdtemp(prefix="record-"))
+    cluster = Cluster(directory, use_tls)
+    try:
+        yield cluster
+    finally:
+        cluster.kill_processes(*cluster.processes)
+        if log_directory := log_directory or os.environ.get("LOG_DIRECTORY"):
+            os.makedirs(log_directory, exist_ok=True)
+            for path in directory.glob("*.log"):
+                shutil.copy(path, log_directory)
+        shutil.rmtree(directory, ignore_errors=True)
