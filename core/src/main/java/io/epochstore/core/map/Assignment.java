@@ -53,7 +53,7 @@ public record Assignment(
         return 0;
     }
 
-    /** Whether the node has all of the partition's data, apart from recent writes that sync is still copying. */
+    /** Whether the node has copied the partition once. It may have missed any set since: {@link CopyRule} says what it holds. */
     public boolean isFullHolder(int nodeId) {
         return getSyncedEpoch(nodeId) > 0;
     }

@@ -123,16 +123,10 @@ public record ClusterMap(
                 .toList();
     }
 
-    /** Counts the full holders of {@code assignment} that are live and have space. Repair takes the lowest count first. */
+    /** Counts the copies on live nodes, taking each member with space to be up to date. Repair takes the lowest count first. */
     public int countLiveCopies(Assignment assignment) {
-        int count = 0;
-        for (SyncedEpoch entry : assignment.syncedEpochs()) {
-            NodeInfo node = getNode(entry.nodeId());
-            if (node.isLive() && !node.isFull()) {
-                count++;
-            }
-        }
-        return count;
+        return CopyRule.countCopies(
+                this, assignment, id -> getNode(id).isLive(), id -> !getNode(id).isFull());
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

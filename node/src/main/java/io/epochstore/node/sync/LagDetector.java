@@ -52,7 +52,7 @@ final class LagDetector {
 
     /** Records that {@code source} lists {@code entries}, which are yet to be fetched. */
     void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
-        // The map already shows that a node which is catching up is no live copy.
+        // CopyRule already excludes a node that is catching up from the sets that it has missed.
         if (!source.owner.isCatchingUp()) {
             expectFirstBlob(source, entries, QUEUE_TIMEOUT_NANOS);
         }

@@ -3,6 +3,7 @@ package io.epochstore.node.sync;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -69,6 +70,7 @@ final class PartitionSync {
     private List<NodeInfo> mapNodes = List.of();
     private int liveCopies;
     private int rank;
+    private boolean holdsEndedSets;
 
     /** The epoch for which evidence is being collected, or 0. */
     private long roundEpoch;
@@ -104,6 +106,7 @@ final class PartitionSync {
         sourceNodes = newSourceNodes;
         liveCopies = map.countLiveCopies(assignment);
         rank = SyncRank.computeRank(map, assignment);
+        holdsEndedSets = CopyRule.holdsEndedSets(map, assignment, selfId);
         if (reportEpoch != 0 && !ReportRule.isReportRelevant(map, assignment, selfId, reportEpoch)) {
             reportEpoch = 0;
         }
@@ -167,7 +170,7 @@ final class PartitionSync {
         }
         pulledSourceIds.add(sourceId);
         if (!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)) {
-            hasUncoveredReport |= completesFullCopy(sourceId)
+            hasUncoveredReport |= completesFullCopy(map, sourceId)
                     && ReportRule.isUncoveredReportRelevant(map, assignment, selfId, roundEpoch);
             return false;
         }
@@ -180,11 +183,11 @@ final class PartitionSync {
      * Whether pulling {@code sourceId} alone makes this node a full holder. After all running members have restarted, none is
      * a full holder. Two with a retained epoch then have one's data between them, since only one of their disks can be old.
      */
-    private boolean completesFullCopy(int sourceId) {
-        return assignment.isFullHolder(sourceId)
+    private boolean completesFullCopy(ClusterMap map, int sourceId) {
+        return CopyRule.holdsSettledBlobs(map, assignment, sourceId)
                 || (sourceId != selfId
-                        && assignment.getRetainedEpoch(selfId) > 0
-                        && assignment.getRetainedEpoch(sourceId) > 0);
+                        && CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(selfId))
+                        && CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(sourceId)));
     }
 
     Collection<Source> listSources() {
@@ -206,11 +209,7 @@ final class PartitionSync {
 
     /** Whether the node is copying what it missed, as opposed to third copies of new writes. */
     boolean isCatchingUp() {
-        return !isDeferred()
-                && (!assignment.isFullHolder(selfId)
-                        || assignment.previous().stream()
-                                .anyMatch(set ->
-                                        !set.contains(selfId) && assignment.getSyncedEpoch(selfId) < set.endEpoch()));
+        return !isDeferred() && !holdsEndedSets;
     }
 
     /** Whether the cursor into the log of {@code nodeId} is still of use. */
