@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
@@ -36,5 +37,22 @@ class ParsingTest {
         assertThatThrownBy(() -> Settings.DEFAULTS.withValue("down_timeout", "soon"))
                 .hasMessageContaining("down_timeout");
         assertThatThrownBy(() -> Settings.DEFAULTS.withValue("unknown", "1s")).hasMessageContaining("unknown setting");
+    }
+
+    @Test
+    void validatesHosts() {
+        assertThat(List.of(
+                        "node_1.example.",
+                        "10.0.0.1",
+                        "::1",
+                        "[::1]",
+                        "fe80::1%eth0",
+                        "::ffff:10.0.0.1",
+                        "1:2:3:4:5:6:7:8"))
+                .allMatch(host -> Endpoint.findHostError("advertise", host) == null)
+                .allMatch(host -> Endpoint.parse(host + ":7").port() == 7);
+        assertThat(List.of("", "[::1]:7410", "10.0.0.1:7410", "a=b", "a b", "http://a", "a\n", "a".repeat(256)))
+                .allSatisfy(host ->
+                        assertThat(Endpoint.findHostError("advertise", host)).startsWith("invalid advertise"));
     }
 }

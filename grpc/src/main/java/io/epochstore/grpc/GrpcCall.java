@@ -148,7 +148,7 @@ public final class GrpcCall<R> {
             task.run();
         } catch (StatusRuntimeException e) {
             sendStatus(e.getStatus());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | LinkageError e) {
             LOG.error("call failed: method={}", call.getMethodDescriptor().getFullMethodName(), e);
             sendStatus(Status.INTERNAL.withDescription("internal error; see the node's log"));
         }

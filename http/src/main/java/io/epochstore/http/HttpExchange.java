@@ -250,7 +250,7 @@ public final class HttpExchange {
     public void runGuarded(Runnable step) {
         try {
             step.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | LinkageError e) {
             sendFailure(e);
         }
     }

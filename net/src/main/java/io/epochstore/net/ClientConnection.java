@@ -396,6 +396,10 @@ final class ClientConnection extends FramedConnection {
     private void openSocket(@Nullable InetAddress address, @Nullable ClientCredentials credentials) {
         if (address == null) {
             close(ErrorCode.UNREACHABLE, "cannot resolve the host name");
+        } else if (!target.hasValidPort()) {
+            // In a task of its own, since no handler may run inside the call that sends its request.
+            loop.execute(() -> close(ErrorCode.UNREACHABLE, "the port is out of range"));
+            return;
         }
         if (isClosed()) {
             return;

@@ -16,11 +16,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketAddress;
+import java.nio.channels.NotYetConnectedException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -287,7 +290,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (relay != null) {
             relay.setWindow(readContext, createReadWindow(shouldRead));
         } else if (readContext.channel().config().isAutoRead() != shouldRead) {
-            readContext.channel().config().setAutoRead(shouldRead);
+            try {
+                readContext.channel().config().setAutoRead(shouldRead);
+            } catch (UncheckedIOException e) {
+                loop.execute(() -> handleDisconnect(e));
+            }
         }
     }
 
@@ -350,15 +357,23 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext failedContext, Throwable cause) {
-        // The TLS handler wraps its errors in DecoderException. Any other unchecked exception is a programmer error.
+        // The TLS handler wraps its errors in DecoderException. Any other but a socket's is a programmer error.
         if (cause instanceof DecoderException) {
             handleDisconnect(Objects.requireNonNullElse(cause.getCause(), cause));
             return;
         }
-        if (!(cause instanceof IOException)) {
+        if (!isSocketError(cause)) {
             loop.reportUncaughtException(cause);
         }
         handleDisconnect(cause);
+    }
+
+    /** Netty's epoll transport reports {@code ENOTCONN}, and a failed {@code setsockopt} or {@code epoll_ctl}, unchecked. */
+    private static boolean isSocketError(Throwable cause) {
+        return cause instanceof IOException
+                || cause instanceof NotYetConnectedException
+                || cause instanceof ChannelException
+                || (cause instanceof UncheckedIOException && cause.getCause() instanceof Errors.NativeIoException);
     }
 
     private void scheduleFlush() {

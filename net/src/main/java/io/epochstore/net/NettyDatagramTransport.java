@@ -76,6 +76,9 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
             throw new IllegalArgumentException(
                     "payload has %d bytes, limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
         }
+        if (!target.hasValidPort()) {
+            return;
+        }
         byte[] datagram = envelope.wrapPayload(payload);
         // A datagram that went to a previous address is sent again.
         InetAddress knownAddress = loop.getResolver()

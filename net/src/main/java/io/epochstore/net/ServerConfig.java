@@ -1,9 +1,12 @@
 package io.epochstore.net;
 
+import io.epochstore.core.message.Request;
+import io.epochstore.core.process.MachineIdentity;
 import io.epochstore.core.rpc.RequestObserver;
 import io.epochstore.net.security.Credentials;
 import java.net.InetSocketAddress;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials null for plain text without authentication
  * @param isInsecureAllowed permits an address beyond loopback without credentials
  * @param nodeNames returns the name of a node ID in the process's map, or null. Called on the server's loop.
+ * @param senderListener gets each request before its handler, with the machine that the caller's certificate names, if any
  */
 public record ServerConfig(
         UUID clusterId,
@@ -24,7 +28,8 @@ public record ServerConfig(
         @Nullable Credentials credentials,
         boolean isInsecureAllowed,
         IntFunction<@Nullable String> nodeNames,
-        RequestObserver observer) {
+        RequestObserver observer,
+        BiConsumer<@Nullable MachineIdentity, Request> senderListener) {
 
     /** Creates the configuration of a port whose requests name no node ID. */
     public ServerConfig(
@@ -34,15 +39,31 @@ public record ServerConfig(
             int port,
             @Nullable Credentials credentials,
             boolean isInsecureAllowed) {
-        this(clusterId, name, host, port, credentials, isInsecureAllowed, _ -> null, RequestObserver.NONE);
+        this(
+                clusterId,
+                name,
+                host,
+                port,
+                credentials,
+                isInsecureAllowed,
+                _ -> null,
+                RequestObserver.NONE,
+                (_, _) -> {});
     }
 
     public ServerConfig withNodeNames(IntFunction<@Nullable String> newNodeNames) {
-        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, newNodeNames, observer);
+        return new ServerConfig(
+                clusterId, name, host, port, credentials, isInsecureAllowed, newNodeNames, observer, senderListener);
     }
 
     public ServerConfig withObserver(RequestObserver newObserver) {
-        return new ServerConfig(clusterId, name, host, port, credentials, isInsecureAllowed, nodeNames, newObserver);
+        return new ServerConfig(
+                clusterId, name, host, port, credentials, isInsecureAllowed, nodeNames, newObserver, senderListener);
+    }
+
+    public ServerConfig withSenderListener(BiConsumer<@Nullable MachineIdentity, Request> newListener) {
+        return new ServerConfig(
+                clusterId, name, host, port, credentials, isInsecureAllowed, nodeNames, observer, newListener);
     }
 
     InetSocketAddress resolveAddress() {

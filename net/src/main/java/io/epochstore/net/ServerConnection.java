@@ -218,6 +218,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     @Override
     public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
+        config.senderListener().accept(caller == null ? null : caller.findMachine(), request);
         handler.handleRequest(
                 request,
                 deadlineNanos,

@@ -3,6 +3,7 @@ package io.epochstore.cli.server;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Parsers;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.node.process.NodeProcessConfig;
 import java.util.Objects;
@@ -55,6 +56,10 @@ final class NodeSettings extends ProcessSettings {
         if (address.equals("0.0.0.0") || address.equals("::")) {
             throw new CommandException(
                     ExitCode.USAGE, "others cannot reach the address %s; set advertise".formatted(address));
+        }
+        String addressError = Endpoint.findHostError(advertisedHost == null ? "listen" : "advertise", address);
+        if (addressError != null) {
+            throw new CommandException(ExitCode.USAGE, addressError);
         }
         if (capacityBytes != null && capacityBytes == 0) {
             throw new CommandException(ExitCode.USAGE, "capacity is 0; omit it to use the whole file system");

@@ -73,6 +73,7 @@ final class Queries {
     SeedList listSeeds() throws IOException {
         boolean isCaughtUp = context.member().getStatus().isCaughtUp();
         List<String> seeds = context.member().listStorageNodes().stream()
+                .filter(endpoint -> endpoint.findAddressError() == null)
                 .map(endpoint -> endpoint.host() + ":" + endpoint.port())
                 .toList();
         if (seeds.isEmpty() && !isCaughtUp) {

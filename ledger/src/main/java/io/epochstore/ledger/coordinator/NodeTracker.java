@@ -53,8 +53,7 @@ final class NodeTracker {
 
     /** Returns false if the heartbeat is from an earlier incarnation, or was overtaken by one of a later epoch. */
     boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
-        if (heartbeat.incarnation() != incarnation
-                || (lastHeartbeat != null && heartbeat.epoch() < lastHeartbeat.epoch())) {
+        if (heartbeat.incarnation() != incarnation || heartbeat.epoch() < adoptedEpoch) {
             return false;
         }
         lastHeartbeat = heartbeat;

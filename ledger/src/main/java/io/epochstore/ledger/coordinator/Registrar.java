@@ -1,6 +1,5 @@
 package io.epochstore.ledger.coordinator;
 
-import io.epochstore.core.Names;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
@@ -35,6 +34,9 @@ final class Registrar {
 
     private static final int MAX_BATCH_SIZE = 256;
     private static final int MAX_WAITING = 8192;
+
+    /** Bounds the log entry. */
+    private static final int MAX_BATCH_LOST_PARTITIONS = 65_536;
 
     /** A registration and its sender. */
     private record Waiter(LedgerRequest.Register request, Consumer<Response> responder) {}
@@ -76,11 +78,9 @@ final class Registrar {
             return;
         }
         Endpoint endpoint = request.profile().endpoint();
-        // Not a rule of the state machine, which replays the logs of releases that accepted any name.
-        String nameError = Names.findNodeError(
-                endpoint.name(), request.profile().rack(), request.profile().host());
-        if (nameError != null) {
-            responder.accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, nameError));
+        String error = RegistrationValidation.findError(request, ledger.getMap().getPartitionCount());
+        if (error != null) {
+            responder.accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, error));
             return;
         }
         NodeInfo old = ledger.getMap().findNode(endpoint.name());
@@ -121,8 +121,10 @@ final class Registrar {
 
     private boolean submitBatch(Runnable onFinished) {
         List<Waiter> batch = new ArrayList<>();
-        while (!waiters.isEmpty() && batch.size() < MAX_BATCH_SIZE) {
+        int lostPartitionCount = 0;
+        while (!waiters.isEmpty() && batch.size() < MAX_BATCH_SIZE && lostPartitionCount < MAX_BATCH_LOST_PARTITIONS) {
             batch.add(waiters.remove());
+            lostPartitionCount += batch.getLast().request().lostPartitions().size();
         }
         if (batch.isEmpty()) {
             return false;

@@ -71,7 +71,8 @@ public final class LedgerProcess implements AutoCloseable {
         MemberClient raftClient = new MemberClient(raftLoop, config.createTransport(raftLoop));
         MemberClient adminClient = new MemberClient(adminLoop, config.createTransport(adminLoop));
         NettyEventLoop witnessLoop = resources.addResource(new NettyEventLoop("ledger-witness", this::reportCrash));
-        NodeReports nodeReports = new NodeReports(config.clusterId());
+        NodeReports nodeReports =
+                new NodeReports(config.clusterId(), credentials == null ? _ -> false : credentials::isRevoked);
         WitnessClient witnesses =
                 new WitnessClient(new MemberClient(witnessLoop, config.createTransport(witnessLoop)), nodeReports);
 
@@ -90,11 +91,10 @@ public final class LedgerProcess implements AutoCloseable {
         coordinatorLoop.execute(coordinator::start);
         resources.addResource(RpcServer.start(
                 raftLoop, config.createServerConfig(address.raftPort()), member.createCallHandler(raftLoop)));
-        ServerConfig rpcConfig = config.createServerConfig(address.rpcPort()).withNodeNames(this::findNodeName);
-        resources.addResource(RpcServer.start(coordinatorLoop, rpcConfig, (request, responder) -> {
-            nodeReports.observeRequest(request);
-            coordinator.handleRequest(request, responder);
-        }));
+        ServerConfig rpcConfig = config.createServerConfig(address.rpcPort())
+                .withNodeNames(this::findNodeName)
+                .withSenderListener(nodeReports::observeRequest);
+        resources.addResource(RpcServer.start(coordinatorLoop, rpcConfig, coordinator));
         var datagrams = resources.addResource(NettyDatagramTransport.start(coordinatorLoop, rpcConfig));
         coordinatorLoop.execute(() -> coordinator.serveDatagrams(datagrams));
         resources.addResource(new HttpServer(

@@ -125,7 +125,7 @@ final class Admission {
             bestLog = client.callMember(
                     best.voter().address(), new MemberRequest.SummarizeLog(), LogSummary.class, SUMMARY_TIMEOUT);
         }
-        AdmissionRule.checkNodeEpoch(witnesses.getReportedEpoch(), bestLog.epoch());
+        witnesses.getNodeReports().checkLogEpoch(bestLog.epoch());
         return new AdmissionRule(statuses, bestLog, witnesses.readMarks(bestLog.witnesses())).computeBound();
     }
 

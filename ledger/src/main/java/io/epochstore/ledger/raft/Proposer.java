@@ -1,6 +1,5 @@
 package io.epochstore.ledger.raft;
 
-import io.epochstore.ledger.raft.quorum.AdmissionRule;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.rpc.EntryId;
@@ -12,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +27,7 @@ final class Proposer {
 
     private final RatisReplica replica;
     private final StateChecksums checksums;
-    private final LongSupplier reportedNodeEpoch;
+    private final NodeReports nodeReports;
     private final AtomicLong lastCommandIndex = new AtomicLong();
     private final BarrierBatcher barriers = new BarrierBatcher(
             () -> proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry));
@@ -39,10 +37,10 @@ final class Proposer {
 
     private long publishedIndex;
 
-    Proposer(RatisReplica replica, StateChecksums checksums, LongSupplier reportedNodeEpoch) {
+    Proposer(RatisReplica replica, StateChecksums checksums, NodeReports nodeReports) {
         this.replica = replica;
         this.checksums = checksums;
-        this.reportedNodeEpoch = reportedNodeEpoch;
+        this.nodeReports = nodeReports;
     }
 
     /** See {@link RatisReplica#proposeCommand}. Does not block. */
@@ -64,12 +62,11 @@ final class Proposer {
     /** Returns why this member must decide nothing, or null. May replay the log. */
     @Nullable
     String findObstacle() {
-        long nodeEpoch = reportedNodeEpoch.getAsLong();
         try {
             // A follower may apply and publish an epoch before the leader does.
-            if (nodeEpoch > replica.getApplied().state().getEpoch()) {
-                AdmissionRule.checkNodeEpoch(
-                        nodeEpoch, replica.getTail().replayLog(Long.MAX_VALUE).getEpoch());
+            if (nodeReports.hasEpochAbove(replica.getApplied().state().getEpoch())) {
+                nodeReports.checkLogEpoch(
+                        replica.getTail().replayLog(Long.MAX_VALUE).getEpoch());
             }
             return null;
         } catch (IOException e) {

@@ -114,7 +114,7 @@ public final class RaftMember implements Closeable {
         replica = new RatisReplica(identity, directory.getRaftDirectory(), rpc, stateMachine);
         divergenceDetector = new DivergenceDetector(replica, client, checksums, divergenceMarker);
         confirmer = new MarkConfirmer(replica, client, witnesses);
-        proposer = new Proposer(replica, checksums, witnesses::getReportedEpoch);
+        proposer = new Proposer(replica, checksums, witnesses.getNodeReports());
         log = new ReplicatedLog(coordinatorLoop, replica, proposer);
         admission = new Admission(replica, log, gate, client, witnesses, seeds);
         freshReads = new FreshReads(replica, proposer, log, client);

@@ -38,9 +38,8 @@ public final class WitnessClient {
         this.reports = reports;
     }
 
-    /** Returns the highest epoch in a registration or heartbeat that this process has received. */
-    long getReportedEpoch() {
-        return reports.getHighestEpoch();
+    NodeReports getNodeReports() {
+        return reports;
     }
 
     /** Returns the answers of those {@code witnesses} that respond. */

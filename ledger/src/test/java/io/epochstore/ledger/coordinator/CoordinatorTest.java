@@ -13,6 +13,7 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.Command;
@@ -124,6 +125,25 @@ class CoordinatorTest {
         assertThat(sendRequest(fixture.createRegister(profile, new UUID(9, 9))))
                 .isEqualTo(new Response.Failure(
                         ErrorCode.REGISTRATION_REFUSED, "name has the control character U+000A at index 6"));
+    }
+
+    @Test
+    void refusesANodeWithAnInvalidAddressOrCapacity() {
+        long epoch = fixture.getState().getEpoch();
+        Map.of(
+                        "invalid port=70000",
+                                new NodeProfile(new Endpoint("node-9", "a", 70_000), "", "rack-0", "host-9", 1),
+                        "invalid address '[::1]:80'",
+                                new NodeProfile(new Endpoint("node-9", "[::1]:80", 1), "", "rack-0", "host-9", 1),
+                        "httpUrl has the control",
+                                new NodeProfile(new Endpoint("node-9", "a", 1), "http://a\r\n", "rack-0", "host-9", 1),
+                        "capacityBytes=",
+                                new NodeProfile(new Endpoint("node-9", "a", 1), "", "rack-0", "host-9", Long.MAX_VALUE))
+                .forEach((expectedText, profile) -> assertThat(
+                                sendRequest(fixture.createRegister(profile, new UUID(9, 9)))
+                                        .toString())
+                        .contains("REGISTRATION_REFUSED", expectedText));
+        assertThat(fixture.getState().getEpoch()).isEqualTo(epoch);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.process.MachineIdentity;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -71,6 +72,11 @@ public final class Caller {
         }
         roles = Set.of();
         return new Failure(ErrorCode.UNAUTHORIZED, refusal);
+    }
+
+    /** Returns null if the caller has no certificate. */
+    public @Nullable MachineIdentity findMachine() {
+        return peer == null ? null : peer.identity();
     }
 
     /** Returns the refusal of {@code request}, or null. */

@@ -139,7 +139,7 @@ public final class Credentials implements AutoCloseable {
         return tokens.getValue();
     }
 
-    boolean isRevoked(MachineIdentity identity) {
+    public boolean isRevoked(MachineIdentity identity) {
         return revokedMachineIds.getValue().contains(identity.machineId());
     }
 

@@ -25,7 +25,7 @@ final class OffLoopExchange {
                 () -> {
                     try {
                         return step.get();
-                    } catch (RuntimeException e) {
+                    } catch (RuntimeException | LinkageError e) {
                         exchange.sendFailure(e);
                         return release;
                     }

@@ -32,6 +32,7 @@ public final class Gossip implements Suspicion {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int FANOUT = 3;
     private static final int NO_NODE_ID = -1;
+    private static final long MIN_GENERATION_LIMIT = 1L << 32;
 
     private final UUID clusterId;
     private final String nodeName;
@@ -137,7 +138,7 @@ public final class Gossip implements Suspicion {
             return;
         }
         Peer sender = peers.findPeer(datagram.senderId());
-        if (sender == null || !datagram.clusterId().equals(clusterId)) {
+        if (sender == null || !datagram.clusterId().equals(clusterId) || !isValidGeneration(datagram.generation())) {
             return;
         }
         mergeRumor(sender, datagram.generation(), List.of());
@@ -158,7 +159,15 @@ public final class Gossip implements Suspicion {
         }
     }
 
+    /** The limit rises with time, so that a node can refute a suspicion of any generation that its peers have accepted. */
+    private boolean isValidGeneration(long generation) {
+        return generation <= MIN_GENERATION_LIMIT + Math.max(0, loop.readWallClockMillis());
+    }
+
     private void receiveRumor(Datagram.Rumor rumor) {
+        if (!isValidGeneration(rumor.generation())) {
+            return;
+        }
         Peer subject = peers.findPeer(rumor.nodeId());
         if (subject != null) {
             mergeRumor(subject, rumor.generation(), rumor.witnessIds());

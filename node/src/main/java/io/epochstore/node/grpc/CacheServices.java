@@ -29,8 +29,7 @@ public final class CacheServices {
                             ActionCacheUpdateCapabilities.newBuilder().setUpdateEnabled(true))
                     .setMaxBatchTotalSizeBytes(BatchHandler.MAX_BATCH_BYTES)
                     .setMaxCasBlobSizeBytes(Limits.MAX_BLOB_BYTES)
-                    .setSymlinkAbsolutePathStrategy(AbsoluteSymlinkPolicy.ALLOWED)
-                    .addSupportedCompressors(Compressor.ZSTD))
+                    .setSymlinkAbsolutePathStrategy(AbsoluteSymlinkPolicy.ALLOWED))
             .build();
 
     private CacheServices() {}
@@ -38,13 +37,16 @@ public final class CacheServices {
     /** Returns the routes, whose handlers must run on {@code loop}. All loops of a node share {@code writes}. */
     public static List<GrpcRoute<?, ?>> createRoutes(
             EventLoop loop, BlobService service, ActionCache actionCache, WriteRegistry writes) {
+        ZstdLibrary.tryLoadLibrary();
         var batches = new BatchHandler(service);
         var actions = new ActionCacheHandler(actionCache);
         return List.of(
                 createForSingleRequest(CacheMethods.GET_ACTION_RESULT, Role.READ, actions::getResult),
                 createForSingleRequest(CacheMethods.UPDATE_ACTION_RESULT, Role.WRITE, actions::updateResult),
                 createForSingleRequest(
-                        CacheMethods.GET_CAPABILITIES, Role.READ, (_, call) -> call.sendResponse(CAPABILITIES)),
+                        CacheMethods.GET_CAPABILITIES,
+                        Role.READ,
+                        (_, call) -> call.sendResponse(describeCapabilities())),
                 createForSingleRequest(CacheMethods.FIND_MISSING_BLOBS, Role.READ, batches::findMissingBlobs),
                 createForSingleRequest(CacheMethods.BATCH_READ_BLOBS, Role.READ, batches::readBlobs),
                 createForSingleRequest(CacheMethods.BATCH_UPDATE_BLOBS, Role.WRITE, batches::updateBlobs),
@@ -59,5 +61,13 @@ public final class CacheServices {
                         CacheMethods.QUERY_WRITE_STATUS,
                         Role.WRITE,
                         (request, call) -> WriteCall.queryStatus(service, writes, request, call)));
+    }
+
+    private static ServerCapabilities describeCapabilities() {
+        ServerCapabilities.Builder capabilities = CAPABILITIES.toBuilder();
+        if (ZstdLibrary.tryLoadLibrary()) {
+            capabilities.getCacheCapabilitiesBuilder().addSupportedCompressors(Compressor.ZSTD);
+        }
+        return capabilities.build();
     }
 }

@@ -34,6 +34,9 @@ final class ReadCall implements Download.Listener {
     static void startRead(BlobService service, ReadRequest request, GrpcCall<ReadResponse> call) {
         ResourceName name = ResourceName.parseReadName(request.getResourceName());
         ByteRange range = parseRange(request, name);
+        if (name.isCompressed()) {
+            ZstdLibrary.requireLibrary();
+        }
         var read = new ReadCall(name, call);
         call.getMeter().recordRequest(name.blob().digest());
         if (name.blob().isEmptyBlob()) {

@@ -141,6 +141,7 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
             attachWrite(resource, data);
             return;
         }
+        ZstdLibrary.requireLibrary();
         int windowLog = ZstdDecoder.selectWindowLog(data);
         call.reserveMemory(ZstdDecoder.computeMemoryBytes(windowLog, size), () -> {
             decoder = new ZstdDecoder(windowLog, size);

@@ -66,7 +66,7 @@ public final class MapWatcher {
             return;
         }
         expectedEpoch = Math.max(expectedEpoch, epoch);
-        if (source != null) {
+        if (source != null && source.findAddressError() == null) {
             expectedEpochSource = source;
         }
         if (!isFetching) {

@@ -167,4 +167,20 @@ class GossipTest {
         assertThat(new Datagram(GossipCluster.CLUSTER_ID, -1, -1, new Datagram.RelayPing(-1, -1), rumors).encode(0))
                 .hasSizeLessThanOrEqualTo(DatagramTransport.MAX_PAYLOAD_BYTES);
     }
+
+    @Test
+    void suspicionWithTheHighestGenerationDoesNotLast() {
+        GossipCluster cluster = new GossipCluster(12);
+        var rumor = new Datagram.Rumor(0, Long.MAX_VALUE, List.of(1));
+        cluster.network
+                .attach(new Endpoint("other", "other", 1), cluster.scheduler.createLoop())
+                .sendDatagram(
+                        cluster.getEndpoint(2),
+                        new Datagram(GossipCluster.CLUSTER_ID, 1, 0, new Datagram.RumorsOnly(), List.of(rumor))
+                                .encode(2));
+
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.countSuspecters(0)).isZero();
+    }
 }
