@@ -126,7 +126,7 @@ public final class StorageNode implements RequestHandler {
         controlHandler = new ControlHandler(context, registrar);
         readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
         var confirmedCopies = new ConfirmedCopies(context, lease);
-        existenceHandler = new ExistenceHandler(context, lease, confirmedCopies);
+        existenceHandler = new ExistenceHandler(context, lease, majorityCheck.getFence(), confirmedCopies);
         retryMeter = new RetryMeter(loop);
         var acknowledger =
                 new WriteAcknowledger(context, majorityCheck, lease, confirmedCopies, writeMeter, latencyNanos -> {

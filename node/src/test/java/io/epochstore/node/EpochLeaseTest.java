@@ -117,22 +117,7 @@ class EpochLeaseTest extends NodeTestBase {
 
     @Test
     void acknowledgesWithoutALeaseOnlyTheCopiesFromBeforeItsEnd() {
-        byte[] lateContent = "frame-0002".getBytes(UTF_8);
-        Digest lateDigest = Digest.compute(lateContent);
-        List<Integer> nodeIds = List.of(1, 2);
-        nodeIds.forEach(nodeId -> call(nodeId, new Put(firstEpoch, DIGEST, CONTENT)));
-        nodeIds.forEach(this::failNodeWithoutItsKnowledge);
-        scheduler.runFor(LEASE_DURATION);
-
-        // The refused write is stored nevertheless, and sync copies it.
-        call(1, new Put(firstEpoch, lateDigest, lateContent));
-        waitUntil(() -> holds(2, lateDigest));
-        scheduler.runFor(LEASE_DURATION);
-
-        for (int nodeId : nodeIds) {
-            assertThat(call(nodeId, new CheckDigests(firstEpoch, List.of(DIGEST, lateDigest), false)))
-                    .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
-        }
+        assertHoldingsAfterFault(() -> ScriptedLedger.MEMBERS.forEach(network::isolate), Holding.ACKNOWLEDGED);
     }
 
     @Test
@@ -152,6 +137,62 @@ class EpochLeaseTest extends NodeTestBase {
 
         assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))
                 .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
+    }
+
+    @Test
+    void acknowledgesNothingOnceItHasKnownOfANewerEpochForASecond() {
+        assertThat(call(1, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Stored.class);
+        failNodeWithoutItsKnowledge(2);
+        scheduler.runFor(LEASE_DURATION);
+
+        assertFailure(call(1, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.UNAVAILABLE);
+        assertFailure(call(1, new Commit(firstEpoch, DIGEST, 0)), ErrorCode.UNAVAILABLE);
+        assertThat(checkDigest(1, false)).isEqualTo(Holding.HELD);
+
+        network.setMessageFilter((_, _, _) -> false);
+        scheduler.runFor(LEASE_DURATION);
+        assertThat(call(1, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Stored.class);
+    }
+
+    @Test
+    void verifiedCheckReplacesAnUploadOnlyUnderALease() {
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        assertThat(checkDigest(1, true)).isEqualTo(Holding.ACKNOWLEDGED);
+
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        scheduler.runFor(LEASE_DURATION);
+
+        assertThat(checkDigest(1, true)).isEqualTo(Holding.HELD);
+    }
+
+    @Test
+    void nodeThatHasLearnedOfItsLossAcknowledgesNoCopy() {
+        assertHoldingsAfterFault(() -> List.of(1, 2).forEach(this::failNodeWithoutItsKnowledge), Holding.HELD);
+    }
+
+    /** A blob that was written after {@code fault} is never acknowledged. An earlier one has {@code expectedHolding}. */
+    private void assertHoldingsAfterFault(Runnable fault, Holding expectedHolding) {
+        byte[] lateContent = "frame-0002".getBytes(UTF_8);
+        Digest lateDigest = Digest.compute(lateContent);
+        List<Integer> nodeIds = List.of(1, 2);
+        nodeIds.forEach(nodeId -> call(nodeId, new Put(firstEpoch, DIGEST, CONTENT)));
+        fault.run();
+
+        // The refused write is stored nevertheless, and sync copies it.
+        call(1, new Put(firstEpoch, lateDigest, lateContent));
+        waitUntil(() -> holds(2, lateDigest));
+        scheduler.runFor(LEASE_DURATION);
+
+        for (int nodeId : nodeIds) {
+            assertThat(call(nodeId, new CheckDigests(firstEpoch, List.of(DIGEST, lateDigest), false)))
+                    .isEqualTo(new Holdings(firstEpoch, List.of(expectedHolding, Holding.HELD), false));
+        }
+    }
+
+    private Holding checkDigest(int nodeId, boolean shouldVerify) {
+        return ((Holdings) call(nodeId, new CheckDigests(firstEpoch, List.of(DIGEST), shouldVerify)))
+                .holdings()
+                .getFirst();
     }
 
     private void failNodeWithoutItsKnowledge(int nodeId) {

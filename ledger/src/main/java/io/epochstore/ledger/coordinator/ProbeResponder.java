@@ -2,6 +2,7 @@ package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.ProbeKey;
@@ -74,7 +75,7 @@ final class ProbeResponder {
                 ledger.getAppliedIndex(),
                 status.lastLogIndex(),
                 rpcSpacingMicros,
-                node == null ? 0 : node.lossEpoch(),
+                getMinWriteEpoch(probe.nodeId(), node),
                 node == null ? null : issueKey(node));
     }
 
@@ -92,11 +93,24 @@ final class ProbeResponder {
             NodeInfo node = map.findNode(probe.nodeId());
             IssuedKey key = keysByNodeId.get(probe.nodeId());
             if (node != null && key != null) {
-                proofs.add(key.signer.createProof(probe, progress, node.lossEpoch()));
+                proofs.add(key.signer.createProof(probe, progress, getMinWriteEpoch(probe.nodeId(), node)));
             }
         }
         socket.sendMessage(
                 relay.endpoint(), new BatchAnswer(batch.batchId(), ownIndex, progress, proofs), map.clusterVersion());
+    }
+
+    /**
+     * A node that is not in the map was retired, or has registered in a later epoch than this member's, which that epoch
+     * does not restrict. ID 0 is a process that has never registered, and so has accepted no write.
+     */
+    private long getMinWriteEpoch(int nodeId, @Nullable NodeInfo node) {
+        if (nodeId == 0) {
+            return 0;
+        }
+        return node == null || node.state() == NodeState.RETIRED
+                ? ledger.getMap().epoch()
+                : node.lossEpoch();
     }
 
     /** Returns the log's status, and discards the keys if they belong to another membership. */

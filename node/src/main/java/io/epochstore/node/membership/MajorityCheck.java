@@ -38,6 +38,7 @@ public final class MajorityCheck {
     private record WriteWaiter(long sequence, long arrivalNanos, long arrivalRunCount, Callback callback) {}
 
     private final NodeContext context;
+    private final WriteFence fence;
     private final ProbedMembers members;
     private final Deque<WriteWaiter> writeWaiters = new ArrayDeque<>();
     private final EpochReads clientReads;
@@ -57,7 +58,8 @@ public final class MajorityCheck {
 
     public MajorityCheck(NodeContext context, LedgerDirectory directory, MapWatcher mapWatcher, ProbeSocket socket) {
         this.context = context;
-        members = new ProbedMembers(directory, mapWatcher);
+        fence = new WriteFence(context);
+        members = new ProbedMembers(directory, mapWatcher, fence);
         clientReads = new EpochReads(members);
         backgroundReads = new EpochReads(members);
         pacer = new BatchPacer(context.loop(), this::sendProbe);
@@ -82,9 +84,8 @@ public final class MajorityCheck {
                 .createFailure(ErrorCode.NO_QUORUM, "the node cannot reach a majority of the ledger's members");
     }
 
-    /** Returns the lowest epoch in which the node may still acknowledge a write, by all answers so far. */
-    public long getMinWriteEpoch() {
-        return members.getMinWriteEpoch();
+    public WriteFence getFence() {
+        return fence;
     }
 
     public void awaitMajority(long arrivalNanos, Callback callback) {

@@ -45,15 +45,12 @@ final class ProbedMembers {
     private final LedgerDirectory directory;
     private final MapWatcher mapWatcher;
     private final Map<Endpoint, Member> members = new LinkedHashMap<>();
-    private long minWriteEpoch;
+    private final WriteFence fence;
 
-    ProbedMembers(LedgerDirectory directory, MapWatcher mapWatcher) {
+    ProbedMembers(LedgerDirectory directory, MapWatcher mapWatcher, WriteFence fence) {
         this.directory = directory;
         this.mapWatcher = mapWatcher;
-    }
-
-    long getMinWriteEpoch() {
-        return minWriteEpoch;
+        this.fence = fence;
     }
 
     /** Records the authentic answer of a member that has caught up. Answers may arrive in any order. */
@@ -63,7 +60,7 @@ final class ProbedMembers {
             member.ackedSequence = sequence;
             member.progress = progress;
         }
-        minWriteEpoch = Math.max(minWriteEpoch, answeredMinWriteEpoch);
+        fence.recordAnswer(progress.epoch(), answeredMinWriteEpoch);
         mapWatcher.observeEpoch(progress.epoch(), endpoint);
     }
 

@@ -10,6 +10,7 @@ import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.node.membership.WriteFence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,11 +20,13 @@ import java.util.function.Predicate;
 public final class ExistenceHandler {
     private final NodeContext context;
     private final LeaseKeeper lease;
+    private final WriteFence fence;
     private final ConfirmedCopies confirmedCopies;
 
-    public ExistenceHandler(NodeContext context, LeaseKeeper lease, ConfirmedCopies confirmedCopies) {
+    public ExistenceHandler(NodeContext context, LeaseKeeper lease, WriteFence fence, ConfirmedCopies confirmedCopies) {
         this.context = context;
         this.lease = lease;
+        this.fence = fence;
         this.confirmedCopies = confirmedCopies;
     }
 
@@ -57,13 +60,17 @@ public final class ExistenceHandler {
         LocalView view = context.view();
         boolean mayAnswerAbsent = view.mayAnswerAbsent(request.epoch());
         boolean hasLease = lease.hasLease();
+        // A verified check replaces an upload. Without a lease, the node's loss may have been declared.
+        boolean isInService = view.isAtLeast(request.epoch())
+                && fence.findRefusal(view.getReportedEpoch()) == null
+                && (hasLease || !request.shouldVerify());
         List<Holding> holdings = new ArrayList<>(request.digests().size());
         for (Digest digest : request.digests()) {
             holdings.add(
                     switch (context.store().getCopyState(digest)) {
                         case ABSENT -> mayAnswerAbsent ? Holding.ABSENT : Holding.UNKNOWN;
                         case DURABLE ->
-                            isIntact.test(digest) && mayAcknowledge(request.epoch(), digest)
+                            isInService && isIntact.test(digest) && mayAcknowledge(digest)
                                     ? Holding.ACKNOWLEDGED
                                     : Holding.HELD;
                         case PENDING, DAMAGED -> Holding.UNKNOWN;
@@ -72,9 +79,8 @@ public final class ExistenceHandler {
         return new Holdings(view.getReportedEpoch(), holdings, hasLease);
     }
 
-    private boolean mayAcknowledge(long epoch, Digest digest) {
-        return context.view().isAtLeast(epoch)
-                && WriteHandler.isWritableReplica(context.view(), digest)
+    private boolean mayAcknowledge(Digest digest) {
+        return WriteHandler.isWritableReplica(context.view(), digest)
                 // A copy that is declared lost may be discarded, unless a verification exempts it.
                 && (context.view().getMap().lostDigests().isEmpty()
                         || !context.store().isDeclaredLost(digest))

@@ -3,7 +3,6 @@ package io.epochstore.node.replica;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.EpochLease;
-import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Stored;
@@ -123,13 +122,9 @@ public final class WriteAcknowledger {
         }
 
         private Response finishWrite() {
-            long minWriteEpoch = majorityCheck.getMinWriteEpoch();
-            if (epoch < minWriteEpoch) {
-                return context.view()
-                        .createFailure(
-                                ErrorCode.UNAVAILABLE,
-                                "the write has epoch=%d, and the node was considered lost at epoch=%d"
-                                        .formatted(epoch, minWriteEpoch));
+            Failure refusal = majorityCheck.getFence().findRefusal(epoch);
+            if (refusal != null) {
+                return refusal;
             }
             confirmedCopies.recordAcknowledgment(digest);
             // A copy that failed its verification was replaced, and counts as a removal. In doubt, the blob is new.
