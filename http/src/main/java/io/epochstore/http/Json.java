@@ -2,7 +2,9 @@ package io.epochstore.http;
 
 import io.epochstore.common.ErrorMessages;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -15,11 +17,20 @@ public final class Json {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .build();
 
+    /** Coercion would turn an empty string into null, and so into the field's default. */
+    private static final ObjectReader STRICT_READER = MAPPER.rebuild()
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .build()
+            .reader();
+
     private Json() {}
 
-    /** Parses a request body, or throws {@link HttpException}. A misspelled property is an error, not a default. */
+    /** Parses a request body, or throws {@link HttpException}. A misspelled, repeated or mistyped property is an error, not a default. */
     public static <T> T parseRequest(byte[] body, Class<T> type) {
-        return readValue(MAPPER.reader(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), body, type);
+        return readValue(STRICT_READER, body, type);
     }
 
     /** As {@link #parseRequest}, for a protocol that lets clients add properties. */

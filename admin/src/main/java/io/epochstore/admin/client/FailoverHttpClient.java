@@ -1,5 +1,8 @@
 package io.epochstore.admin.client;
 
+import io.epochstore.admin.api.AdminRoute;
+import io.epochstore.admin.api.IdempotencyHeaders;
+import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
@@ -65,7 +68,10 @@ final class FailoverHttpClient implements AutoCloseable {
             for (int offset = 0; offset < urls.size(); offset++) {
                 int index = (firstIndex + offset) % urls.size();
                 try {
-                    JsonNode document = sendToMember(urls.get(index).resolve(path), method, body, idempotencyKey);
+                    boolean hasUnknownAttempt =
+                            failure != null && failure.getCode().equals(AdminException.OUTCOME_UNKNOWN);
+                    JsonNode document = sendToMember(
+                            urls.get(index).resolve(path), method, body, idempotencyKey, hasUnknownAttempt);
                     if (!AdminResponse.isStale(document)) {
                         preferredIndex = index;
                         return document;
@@ -97,8 +103,10 @@ final class FailoverHttpClient implements AutoCloseable {
         };
     }
 
-    private JsonNode sendToMember(URI url, String method, @Nullable Object body, String idempotencyKey) {
+    private JsonNode sendToMember(
+            URI url, String method, @Nullable Object body, String idempotencyKey, boolean hasUnknownAttempt) {
         boolean isChange = !method.equals("GET");
+        boolean isDryRun = body instanceof OperationRequest operation && operation.dryRun();
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .timeout(isChange ? CHANGE_TIMEOUT : READ_TIMEOUT)
                 .header("Authorization", "Bearer " + token.get())
@@ -109,7 +117,7 @@ final class FailoverHttpClient implements AutoCloseable {
                                 : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
         if (isChange) {
             request.header("Content-Type", "application/json")
-                    .header("Idempotency-Key", idempotencyKey)
+                    .header(IdempotencyHeaders.KEY, idempotencyKey)
                     .header(OperatorHeader.NAME, OperatorHeader.formatValue(OPERATOR));
         }
         HttpResponse<byte[]> response;
@@ -120,7 +128,7 @@ final class FailoverHttpClient implements AutoCloseable {
                     || e instanceof HttpConnectTimeoutException
                     || e instanceof SSLHandshakeException;
             String cause = e instanceof ConnectException ? "cannot connect" : e.toString();
-            throw isChange && !isUnsent
+            throw isChange && !isDryRun && !isUnsent
                     ? new AdminException(
                             0,
                             AdminException.OUTCOME_UNKNOWN,
@@ -130,7 +138,46 @@ final class FailoverHttpClient implements AutoCloseable {
         } catch (InterruptedException e) {
             throw Polling.convertInterrupt(e);
         }
-        return parseResponse(response);
+        return isChange && !isDryRun ? parseChangeResponse(response, hasUnknownAttempt) : parseResponse(response);
+    }
+
+    /** Reports an unknown outcome unless the response rules out a later effect of this attempt and of the earlier ones. */
+    private static JsonNode parseChangeResponse(HttpResponse<byte[]> response, boolean hasUnknownAttempt) {
+        int status = response.statusCode();
+        JsonNode document;
+        try {
+            document = parseResponse(response);
+        } catch (AdminException e) {
+            // An internal error, or a proxy's error, can follow the commit.
+            boolean isIndefinite =
+                    status >= 500 && (status != 503 || e.getCode().equals(AdminException.INVALID_RESPONSE));
+            if (isIndefinite && !e.getCode().equals(AdminException.OUTCOME_UNKNOWN)) {
+                throw new AdminException(
+                        status, AdminException.OUTCOME_UNKNOWN, "the request may still take effect: " + e.getMessage());
+            }
+            if (hasUnknownAttempt && !e.isRetryable() && !isFinalResult(response, e.getBody())) {
+                throw new AdminException(
+                        status,
+                        AdminException.OUTCOME_UNKNOWN,
+                        "an unanswered attempt may still take effect, although its repeat was refused: "
+                                + e.getMessage());
+            }
+            throw e;
+        }
+        if (hasUnknownAttempt && !isFinalResult(response, document)) {
+            throw new AdminException(
+                    status,
+                    AdminException.OUTCOME_UNKNOWN,
+                    "the change has taken effect, but an unanswered attempt may apply it again, since the cluster's version is below 3");
+        }
+        return document;
+    }
+
+    /** Before version 3, only an operation is stored with its key. A repeated cancellation or version commit has no effect. */
+    private static boolean isFinalResult(HttpResponse<byte[]> response, JsonNode document) {
+        return response.headers().firstValue(IdempotencyHeaders.FINAL_RESULT).isPresent()
+                || document.hasNonNull("id")
+                || (response.statusCode() == 200 && response.uri().getPath().equals(AdminRoute.COMMIT_VERSION.path()));
     }
 
     private static JsonNode parseResponse(HttpResponse<byte[]> response) {

@@ -14,10 +14,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
@@ -49,6 +51,38 @@ class AdminClientTest {
                             AdminException.class,
                             e -> assertThat(e.getCode()).isEqualTo(AdminException.OUTCOME_UNKNOWN));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, ", "409, INVALID_STATE", "409, UNSAFE", "401, UNAUTHORIZED"})
+    void keepsAnOutcomeUnknownUnlessTheRepeatHasAFinalResult(int status, String code) throws IOException {
+        try (var client = createClient(
+                startMember(504, "{'code': 'OUTCOME_UNKNOWN'}"),
+                startMember(status, "{'code': '%s'}".formatted(code)))) {
+            assertSettingsChangeFails(client, AdminException.OUTCOME_UNKNOWN);
+        }
+    }
+
+    @Test
+    void reportsAFinalRefusalAfterAnUnknownOutcome() throws IOException {
+        try (var client = createClient(
+                startMember(504, "{'code': 'OUTCOME_UNKNOWN'}"),
+                startMember(409, "{'code': 'INVALID_STATE'}", "Epochstore-Final-Result"))) {
+            assertSettingsChangeFails(client, "INVALID_STATE");
+        }
+    }
+
+    @Test
+    void treatsTheErrorOfAProxyAsAnUnknownOutcome() throws IOException {
+        try (var client = createClient(startMember(504, "<html>"), startMember(503, "{'code': 'NO_QUORUM'}"))) {
+            assertSettingsChangeFails(client, AdminException.OUTCOME_UNKNOWN);
+        }
+    }
+
+    private static void assertSettingsChangeFails(AdminClient client, String expectedCode) {
+        assertThatThrownBy(() -> client.updateSettings(Map.of("scrub_rate", "0")))
+                .isInstanceOfSatisfying(
+                        AdminException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
     }
 
     @Test
@@ -83,10 +117,11 @@ class AdminClientTest {
         }
     }
 
-    private URI startMember(int status, String json) throws IOException {
+    private URI startMember(int status, String json, String... headerNames) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             idempotencyKeys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
+            List.of(headerNames).forEach(name -> exchange.getResponseHeaders().add(name, "true"));
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
             exchange.close();

@@ -3,6 +3,7 @@ package io.epochstore.ledger.admin;
 import io.epochstore.admin.api.AdminJson;
 import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.Freshness;
+import io.epochstore.admin.api.IdempotencyHeaders;
 import io.epochstore.admin.api.TokenRole;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
@@ -131,7 +132,11 @@ public final class AdminApi implements AutoCloseable {
 
     private void addChange(AdminRoute<?> route, Function<HttpExchange, Change> parser) {
         addBlockingRoute(HttpMethod.valueOf(route.method()), route.path(), changePolicy, exchange -> {
-            Change.Reply reply = changes.submitChange(parser.apply(exchange));
+            ChangeExecutor.Result result = changes.submitChange(parser.apply(exchange));
+            if (result.isFinal()) {
+                exchange.setHeader(IdempotencyHeaders.FINAL_RESULT, "true");
+            }
+            Change.Reply reply = result.reply();
             exchange.sendBytes(
                     HttpResponseStatus.valueOf(reply.statusCode()), HttpHeaderValues.APPLICATION_JSON, reply.json());
         });

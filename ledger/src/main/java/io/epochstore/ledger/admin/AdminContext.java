@@ -1,9 +1,12 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.RaftMember;
 import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.LedgerState;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,5 +34,10 @@ public record AdminContext(
 
     LedgerState readState() throws IOException {
         return askCoordinator((ledger, callback) -> callback.accept(ledger.getState()));
+    }
+
+    /** See {@link LedgerAdmin#recordChangeResult}. */
+    AdminResult<ChangeResult> recordResult(ChangeKey key, ChangeResult result) throws IOException {
+        return askCoordinator((ledger, callback) -> ledger.recordChangeResult(key, result, callback));
     }
 }

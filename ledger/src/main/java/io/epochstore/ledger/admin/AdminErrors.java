@@ -2,7 +2,6 @@ package io.epochstore.ledger.admin;
 
 import io.epochstore.http.HttpException;
 import io.epochstore.ledger.coordinator.AdminResult;
-import io.epochstore.ledger.raft.rpc.MembershipException;
 import io.epochstore.ledger.state.RejectionCode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
@@ -21,23 +20,13 @@ final class AdminErrors {
         HttpResponseStatus status = switch (code) {
             case INVALID_REQUEST, UNKNOWN_NODE -> HttpResponseStatus.BAD_REQUEST;
             case UNKNOWN_OPERATION -> HttpResponseStatus.NOT_FOUND;
-            case INVALID_STATE, EPOCH_MISMATCH, IDEMPOTENCY_KEY_REUSED -> HttpResponseStatus.CONFLICT;
+            case INVALID_STATE, EPOCH_MISMATCH, IDEMPOTENCY_KEY_REUSED, UNSAFE, CHANGE_IN_PROGRESS ->
+                HttpResponseStatus.CONFLICT;
             case NOT_LEADER -> HttpResponseStatus.MISDIRECTED_REQUEST;
             case NO_QUORUM -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
         };
         return new HttpException(status, code.name(), message);
-    }
-
-    static HttpException convertFailure(MembershipException failure) {
-        String message = String.valueOf(failure.getMessage());
-        return switch (failure.getKind()) {
-            case INVALID_REQUEST -> createRejection(RejectionCode.INVALID_REQUEST, message);
-            case NOT_LEADER -> createRejection(RejectionCode.NOT_LEADER, message);
-            case OUTCOME_UNKNOWN -> createRejection(RejectionCode.OUTCOME_UNKNOWN, message);
-            case UNSAFE, CHANGE_IN_PROGRESS ->
-                new HttpException(HttpResponseStatus.CONFLICT, failure.getKind().name(), message);
-        };
     }
 
     static HttpException createUnavailable(String message) {

@@ -6,6 +6,7 @@ import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.api.SettingList;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.HttpException;
@@ -13,7 +14,6 @@ import io.epochstore.http.Json;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.RaftMember;
-import io.epochstore.ledger.raft.rpc.MembershipException;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RejectionCode;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a change to the leader, and serves it there.
  *
  * <p>A change is sent only after a barrier has shown that the leader has a majority, and is sent again only after a member
- * has refused it as a non-leader. So {@code NO_QUORUM} means that the change never takes effect.
+ * has refused it as a non-leader. So {@code NO_QUORUM} means that this attempt never takes effect.
  */
 final class ChangeExecutor {
     /** Covers an election. */
@@ -39,27 +39,32 @@ final class ChangeExecutor {
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
+    /** {@code isFinal} says that every attempt with the change's idempotency key has this result, and no further effect. */
+    record Result(Change.Reply reply, boolean isFinal) {}
+
     private final AdminContext context;
+    private final MemberChange memberChange;
 
     ChangeExecutor(AdminContext context) {
         this.context = context;
+        memberChange = new MemberChange(context);
     }
 
-    Change.Reply submitChange(Change change) throws InterruptedException {
+    Result submitChange(Change change) throws InterruptedException {
         RaftMember member = context.member();
         long deadlineNanos = System.nanoTime() + QUORUM_TIMEOUT.toNanos();
         while (member.awaitFreshState(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
-            Change.Reply reply = forwardChange(change);
-            if (reply != null && reply.statusCode() != HttpResponseStatus.MISDIRECTED_REQUEST.code()) {
+            Result result = forwardChange(change);
+            if (result != null && result.reply().statusCode() != HttpResponseStatus.MISDIRECTED_REQUEST.code()) {
                 // Otherwise a stale read of this member could show a lower epoch than the reply.
                 member.awaitFreshState(APPLY_TIMEOUT);
-                return reply;
+                return result;
             }
             Thread.sleep(RETRY_INTERVAL);
         }
         throw AdminErrors.createRejection(
                 RejectionCode.NO_QUORUM,
-                "member %s cannot reach a majority of the ledger; the request has no effect"
+                "member %s cannot reach a majority of the ledger; this attempt has no effect"
                         .formatted(member.getStatus().voter().name()));
     }
 
@@ -70,20 +75,22 @@ final class ChangeExecutor {
             reply = executeChange(Change.CODEC.decode(request));
         } catch (HttpException e) {
             reply = createErrorReply(e);
-        } catch (MembershipException e) {
-            reply = createErrorReply(AdminErrors.convertFailure(e));
         } catch (IOException e) {
             reply = createErrorReply(createUnknownOutcome(e));
         }
         return Change.Reply.CODEC.encode(reply);
     }
 
-    private Change.@Nullable Reply forwardChange(Change change) {
+    private @Nullable Result forwardChange(Change change) {
         try {
-            byte[] reply = context.member()
-                    .forwardRequest(Change.CODEC.encode(
-                            change, context.readState().map().clusterVersion()));
-            return reply == null ? null : Change.Reply.CODEC.decode(reply);
+            ClusterMap map = context.readState().map();
+            byte[] encodedReply = context.member().forwardRequest(Change.CODEC.encode(change, map.clusterVersion()));
+            if (encodedReply == null) {
+                return null;
+            }
+            Change.Reply reply = Change.Reply.CODEC.decode(encodedReply);
+            return new Result(
+                    reply, map.hasVersion3Rules() && change.idempotencyKey() != null && reply.statusCode() < 500);
         } catch (VersionException e) {
             Outcome.Rejected rejection = VersionGate.createRejection(e);
             throw AdminErrors.createRejection(rejection.code(), rejection.message());
@@ -92,25 +99,25 @@ final class ChangeExecutor {
         }
     }
 
-    private Change.Reply executeChange(Change change) throws IOException, MembershipException {
+    private Change.Reply executeChange(Change change) throws IOException {
         return switch (change) {
             case Change.SubmitOperation(OperationRequest request, boolean isDryRun) ->
                 createOperationReply(
                         awaitValue((admin, callback) -> admin.submitOperation(request, isDryRun, callback)), isDryRun);
-            case Change.CancelOperation(long operationId, String operator) -> {
+            case Change.CancelOperation(long operationId, String operator, var key) -> {
                 OperationStatus operation =
-                        awaitValue((admin, callback) -> admin.cancelOperation(operationId, operator, callback));
+                        awaitValue((admin, callback) -> admin.cancelOperation(operationId, operator, key, callback));
                 yield createReply(HttpResponseStatus.OK, operation);
             }
-            case Change.ChangeSettings(var values, String operator, String reason) -> {
+            case Change.ChangeSettings(var values, String operator, String reason, var key) -> {
                 Settings settings =
-                        awaitValue((admin, callback) -> admin.changeSettings(values, operator, reason, callback));
+                        awaitValue((admin, callback) -> admin.changeSettings(values, operator, reason, key, callback));
                 yield createReply(HttpResponseStatus.OK, SettingList.of(settings));
             }
             case Change.CommitVersion commit ->
                 createReply(HttpResponseStatus.OK, VersionChange.commitVersion(context, commit));
-            case Change.ChangeMembers(var additions, var removedNames) -> {
-                context.member().changeMembers(additions, removedNames);
+            case Change.ChangeMembers members -> {
+                memberChange.changeMembers(members);
                 yield createReply(HttpResponseStatus.OK, LedgerReport.collectStatus(context));
             }
         };

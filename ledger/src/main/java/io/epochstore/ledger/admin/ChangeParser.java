@@ -3,6 +3,7 @@ package io.epochstore.ledger.admin;
 import static io.epochstore.ledger.state.RequestValidation.MAX_NAME_LENGTH;
 import static io.epochstore.ledger.state.RequestValidation.MAX_REASON_LENGTH;
 
+import io.epochstore.admin.api.IdempotencyHeaders;
 import io.epochstore.admin.api.MembersRequest;
 import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.admin.api.VersionRequest;
@@ -40,7 +41,7 @@ final class ChangeParser {
     static Change parseOperation(HttpExchange exchange) {
         exchange.checkQueryParameters(List.of());
         var body = exchange.parseJsonBody(io.epochstore.admin.api.OperationRequest.class);
-        String idempotencyKey = exchange.findHeader("Idempotency-Key");
+        checkPreconditionTypes(exchange.parseJsonBody(JsonNode.class));
         OperationRequest request = new OperationRequest(
                 parseType(body.type()),
                 parseList("nodes", body.nodes(), name -> name),
@@ -48,16 +49,15 @@ final class ChangeParser {
                 parseOperator(exchange, body.operator()),
                 checkText("reason", body.reason(), MAX_REASON_LENGTH),
                 body.expectedEpoch(),
-                idempotencyKey == null || idempotencyKey.isEmpty()
-                        ? null
-                        : checkText("Idempotency-Key", idempotencyKey, MAX_NAME_LENGTH),
+                parseIdempotencyKey(exchange),
                 body.duration() == null ? 0 : parseDuration(body.duration()));
         return new Change.SubmitOperation(request, body.dryRun());
     }
 
     static Change parseCancellation(HttpExchange exchange) {
         checkNoArguments(exchange);
-        return new Change.CancelOperation(parseOperationId(exchange), parseOperator(exchange, null));
+        return new Change.CancelOperation(
+                parseOperationId(exchange), parseOperator(exchange, null), parseIdempotencyKey(exchange));
     }
 
     static Change parseSettings(HttpExchange exchange) {
@@ -78,7 +78,7 @@ final class ChangeParser {
                     checkText(property.getKey(), value.asString(), MAX_NAME_LENGTH));
         }
         String reason = checkText("reason", exchange.findQueryParameter("reason"), MAX_REASON_LENGTH);
-        return new Change.ChangeSettings(values, parseOperator(exchange, null), reason);
+        return new Change.ChangeSettings(values, parseOperator(exchange, null), reason, parseIdempotencyKey(exchange));
     }
 
     static Change parseVersion(HttpExchange exchange) {
@@ -87,7 +87,7 @@ final class ChangeParser {
         if (version == null || version < 1) {
             throw HttpException.createInvalidRequest("'version' is %s, expected a positive integer".formatted(version));
         }
-        return new Change.CommitVersion(version, parseOperator(exchange, null));
+        return new Change.CommitVersion(version, parseOperator(exchange, null), parseIdempotencyKey(exchange));
     }
 
     static Change parseMembers(HttpExchange exchange) {
@@ -101,12 +101,13 @@ final class ChangeParser {
         if (additions.stream().map(MemberAddress::name).distinct().count() < additions.size()) {
             throw HttpException.createInvalidRequest("the members in 'add' do not have distinct names");
         }
-        return new Change.ChangeMembers(additions, removedNames);
+        return new Change.ChangeMembers(additions, removedNames, parseIdempotencyKey(exchange));
     }
 
     static Change parseMemberRemoval(HttpExchange exchange) {
         checkNoArguments(exchange);
-        return new Change.ChangeMembers(List.of(), List.of(exchange.getPathParameter("name")));
+        return new Change.ChangeMembers(
+                List.of(), List.of(exchange.getPathParameter("name")), parseIdempotencyKey(exchange));
     }
 
     static long parseOperationId(HttpExchange exchange) {
@@ -117,6 +118,21 @@ final class ChangeParser {
             throw AdminErrors.createRejection(
                     RejectionCode.UNKNOWN_OPERATION, "unknown operation '%s', expected a number".formatted(text));
         }
+    }
+
+    /** The data binding reads null, and some strings, as an absent value, which would turn the precondition off. */
+    private static void checkPreconditionTypes(JsonNode body) {
+        if (body.has("dry_run") && !body.get("dry_run").isBoolean()) {
+            throw HttpException.createInvalidRequest("'dry_run' must be true or false");
+        }
+        if (body.hasNonNull("expected_epoch") && !body.get("expected_epoch").isIntegralNumber()) {
+            throw HttpException.createInvalidRequest("'expected_epoch' must be an integer");
+        }
+    }
+
+    private static @Nullable String parseIdempotencyKey(HttpExchange exchange) {
+        String key = checkText(IdempotencyHeaders.KEY, exchange.findHeader(IdempotencyHeaders.KEY), MAX_NAME_LENGTH);
+        return key.isEmpty() ? null : key;
     }
 
     private static void checkNoArguments(HttpExchange exchange) {

@@ -8,12 +8,16 @@ import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
+import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.state.VersionCommit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link Change.CommitVersion} on the leader. */
 final class VersionChange {
@@ -22,19 +26,27 @@ final class VersionChange {
     private VersionChange() {}
 
     static CommittedVersion commitVersion(AdminContext context, Change.CommitVersion change) throws IOException {
-        Map<String, ProcessVersion> memberVersions = collectMemberVersions(context);
+        String error = findMemberError(context, change.version());
+        if (error != null) {
+            ChangeKey key = ChangeKey.ofVersionCommit(change.idempotencyKey(), change.version());
+            if (key == null) {
+                throw AdminErrors.createRejection(RejectionCode.INVALID_STATE, error);
+            }
+            // Throws unless an earlier attempt has succeeded, whose result the command below then repeats.
+            AdminErrors.unwrapResult(
+                    context.recordResult(key, new ChangeResult.Rejected(RejectionCode.INVALID_STATE, error)));
+        }
         AdminResult<ClusterMap> result = context.askCoordinator((admin, callback) ->
-                admin.commitVersion(change.version(), memberVersions, change.operator(), callback));
+                admin.commitVersion(change.version(), change.operator(), change.idempotencyKey(), callback));
         ClusterMap map = AdminErrors.unwrapResult(result);
         return new CommittedVersion(map.clusterVersion(), map.epoch());
     }
 
     /** A silent member may run an older release, and would stop as soon as it applied the commit. */
-    private static Map<String, ProcessVersion> collectMemberVersions(AdminContext context) {
+    private static @Nullable String findMemberError(AdminContext context, int version) {
         VoterSet voterSet = context.member().getStatus().voterSet();
         if (!voterSet.oldVoters().isEmpty()) {
-            throw AdminErrors.createRejection(
-                    RejectionCode.INVALID_STATE, "cannot commit a version while the ledger's members change");
+            return "cannot commit a version while the ledger's members change";
         }
         List<MemberAddress> addresses =
                 voterSet.voters().stream().map(Voter::address).toList();
@@ -47,11 +59,9 @@ final class VersionChange {
                 .filter(name -> !versionsByName.containsKey(name))
                 .toList();
         if (!silentNames.isEmpty()) {
-            throw AdminErrors.createRejection(
-                    RejectionCode.INVALID_STATE,
-                    "cannot commit a version while the ledger members %s do not answer; start or replace them"
-                            .formatted(silentNames));
+            return "cannot commit a version while the ledger members %s do not answer; start or replace them"
+                    .formatted(silentNames);
         }
-        return versionsByName;
+        return VersionCommit.findError(versionsByName, version);
     }
 }

@@ -13,12 +13,13 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
-import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.diagnostics.DiagnosticsReport;
 import io.epochstore.ledger.diagnostics.ReportTable;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
@@ -28,12 +29,12 @@ import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
-import io.epochstore.ledger.state.VersionCommit;
 import io.epochstore.ledger.status.MemberFacts;
 import io.epochstore.ledger.status.StatusReport;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -97,8 +98,13 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
-    public void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationStatus>> callback) {
-        Command command = new Command.CancelOperation(loop.readWallClockMillis(), operationId, operator);
+    public void cancelOperation(
+            long operationId,
+            String operator,
+            @Nullable String idempotencyKey,
+            Consumer<AdminResult<OperationStatus>> callback) {
+        Command command =
+                new Command.CancelOperation(loop.readWallClockMillis(), operationId, operator, idempotencyKey);
         confirmQuorum(
                 RequestValidation.findTextError(List.of(), operator, ""),
                 callback,
@@ -107,9 +113,13 @@ final class AdminService implements LedgerAdmin {
 
     @Override
     public void changeSettings(
-            Map<String, String> values, String operator, String reason, Consumer<AdminResult<Settings>> callback) {
-        Command command =
-                new Command.ChangeSettings(loop.readWallClockMillis(), new TreeMap<>(values), operator, reason);
+            Map<String, String> values,
+            String operator,
+            String reason,
+            @Nullable String idempotencyKey,
+            Consumer<AdminResult<Settings>> callback) {
+        Command command = new Command.ChangeSettings(
+                loop.readWallClockMillis(), new TreeMap<>(values), operator, reason, idempotencyKey);
         confirmQuorum(
                 RequestValidation.findSettingsError(values, operator, reason),
                 callback,
@@ -122,21 +132,25 @@ final class AdminService implements LedgerAdmin {
 
     @Override
     public void commitVersion(
-            int version,
-            Map<String, ProcessVersion> memberVersions,
-            String operator,
-            Consumer<AdminResult<ClusterMap>> callback) {
-        String error = VersionCommit.findError(memberVersions, version);
-        if (error != null) {
-            callback.accept(new AdminResult.Failure<>(RejectionCode.INVALID_STATE, error));
-            return;
-        }
-        Command command = new Command.CommitVersion(loop.readWallClockMillis(), version, operator, "");
+            int version, String operator, @Nullable String idempotencyKey, Consumer<AdminResult<ClusterMap>> callback) {
+        Command command = new Command.CommitVersion(loop.readWallClockMillis(), version, operator, "", idempotencyKey);
         confirmQuorum(
                 RequestValidation.findTextError(List.of(), operator, ""),
                 callback,
                 () -> commitChange(
                         command, callback, _ -> callback.accept(new AdminResult.Success<>(ledger.getMap()))));
+    }
+
+    @Override
+    public void recordChangeResult(ChangeKey key, ChangeResult result, Consumer<AdminResult<ChangeResult>> callback) {
+        confirmQuorum(
+                null,
+                callback,
+                () -> commitChange(
+                        new Command.RecordChangeResult(key, result),
+                        callback,
+                        _ -> callback.accept(new AdminResult.Success<>(
+                                Objects.requireNonNull(ledger.getState().findChangeResult(key))))));
     }
 
     /** Runs {@code next} unless the input has an error or this member cannot commit. */

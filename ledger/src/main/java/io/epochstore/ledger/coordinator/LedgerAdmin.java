@@ -7,12 +7,14 @@ import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.settings.Settings;
-import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The typed form of the admin API. Methods are called on the member's event loop, and call back on it exactly once.
@@ -23,22 +25,26 @@ public interface LedgerAdmin {
     /** A request that is unsafe succeeds with a view whose state is {@code REFUSED}. A dry run's view has ID 0. */
     void submitOperation(OperationRequest request, boolean isDryRun, Consumer<AdminResult<OperationStatus>> callback);
 
-    void cancelOperation(long operationId, String operator, Consumer<AdminResult<OperationStatus>> callback);
+    void cancelOperation(
+            long operationId,
+            String operator,
+            @Nullable String idempotencyKey,
+            Consumer<AdminResult<OperationStatus>> callback);
 
     /** Changes all of {@code values} or none, and returns the resulting settings. */
     void changeSettings(
-            Map<String, String> values, String operator, String reason, Consumer<AdminResult<Settings>> callback);
-
-    /**
-     * Commits {@code version} if every process supports it, and returns the resulting map.
-     *
-     * @param memberVersions what each ledger member has just reported, by name
-     */
-    void commitVersion(
-            int version,
-            Map<String, ProcessVersion> memberVersions,
+            Map<String, String> values,
             String operator,
-            Consumer<AdminResult<ClusterMap>> callback);
+            String reason,
+            @Nullable String idempotencyKey,
+            Consumer<AdminResult<Settings>> callback);
+
+    /** Commits {@code version} if every node supports it, and returns the resulting map. The caller checks the members. */
+    void commitVersion(
+            int version, String operator, @Nullable String idempotencyKey, Consumer<AdminResult<ClusterMap>> callback);
+
+    /** Stores {@code result} unless {@code key} has one, and returns the stored result. A stored rejection is a failure. */
+    void recordChangeResult(ChangeKey key, ChangeResult result, Consumer<AdminResult<ChangeResult>> callback);
 
     /** Returns the last applied state, for the settings, the recent history and the location of a blob. */
     LedgerState getState();

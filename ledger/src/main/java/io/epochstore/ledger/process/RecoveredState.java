@@ -70,6 +70,7 @@ final class RecoveredState {
                 nodeRecords.keySet().stream().reduce(source.lastNodeId(), Math::max) + NODE_ID_MARGIN,
                 source.lastOperationId() + EPOCH_MARGIN,
                 source.movedBytes(),
+                source.changeRecords(),
                 null);
     }
 

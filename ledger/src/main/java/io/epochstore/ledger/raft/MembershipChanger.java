@@ -36,7 +36,8 @@ final class MembershipChanger {
     }
 
     /** Adds running processes and removes members. An addition under a member's name replaces that member. */
-    void changeMembers(List<MemberAddress> additions, List<String> removedNames) throws MembershipException {
+    void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
+            throws MembershipException {
         List<Voter> current = getStableVoters();
         Map<String, Voter> nextByName = new TreeMap<>();
         current.forEach(voter -> nextByName.put(voter.name(), voter));
@@ -56,6 +57,12 @@ final class MembershipChanger {
         }
         List<Voter> next = List.copyOf(nextByName.values());
         checkVoters(current, next, responders);
+        if (replica.getTerm() != expectedStatus.term()) {
+            throw new MembershipException(Kind.NOT_LEADER, "term=%d has ended".formatted(expectedStatus.term()));
+        }
+        if (replica.getVoterSet().getEntryNumber() != expectedStatus.voterSet().getEntryNumber()) {
+            throw new MembershipException(Kind.CHANGE_IN_PROGRESS, "the members have changed during this request");
+        }
         commitVoters(current, next);
     }
 

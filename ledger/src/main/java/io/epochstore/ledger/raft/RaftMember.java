@@ -239,9 +239,10 @@ public final class RaftMember implements Closeable {
                 .bytes();
     }
 
-    /** On the leader, adds and removes members in one joint change. */
-    public void changeMembers(List<MemberAddress> additions, List<String> removedNames) throws MembershipException {
-        changer.changeMembers(additions, removedNames);
+    /** On the leader, adds and removes members in one joint change, if its term and voters are those of {@code expectedStatus}. */
+    public void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
+            throws MembershipException {
+        changer.changeMembers(additions, removedNames, expectedStatus);
     }
 
     /**

@@ -9,6 +9,7 @@ import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the ledger's log. It carries all that the leader observed or chose, so applying it is deterministic. */
 public sealed interface Command {
@@ -81,12 +82,29 @@ public sealed interface Command {
 
     /** Stops an operation that is still active. */
     @Tag(11)
-    record CancelOperation(long timeMillis, long operationId, String operator) implements Command {}
+    record CancelOperation(
+            long timeMillis,
+            long operationId,
+            String operator,
+            @Since(3) @Nullable String idempotencyKey) implements Command {
+        public CancelOperation(long timeMillis, long operationId, String operator) {
+            this(timeMillis, operationId, operator, null);
+        }
+    }
 
     /** Sets settings by key, to values in the syntax that operators type. */
     @Tag(12)
-    record ChangeSettings(long timeMillis, NavigableMap<String, String> values, String operator, String reason)
-            implements Command {}
+    record ChangeSettings(
+            long timeMillis,
+            NavigableMap<String, String> values,
+            String operator,
+            String reason,
+            @Since(3) @Nullable String idempotencyKey)
+            implements Command {
+        public ChangeSettings(long timeMillis, NavigableMap<String, String> values, String operator, String reason) {
+            this(timeMillis, values, operator, reason, null);
+        }
+    }
 
     /** Adds the nodes' backfill counters to the cluster's total, so that it survives restarts. Makes no epoch. */
     @Tag(13)
@@ -95,7 +113,16 @@ public sealed interface Command {
     /** Raises the cluster's version, after which no process of an older release can run. */
     @Tag(14)
     @Since(2)
-    record CommitVersion(long timeMillis, int version, String operator, String reason) implements Command {}
+    record CommitVersion(
+            long timeMillis,
+            int version,
+            String operator,
+            String reason,
+            @Since(3) @Nullable String idempotencyKey) implements Command {
+        public CommitVersion(long timeMillis, int version, String operator, String reason) {
+            this(timeMillis, version, operator, reason, null);
+        }
+    }
 
     /** Sets the fullness of each node that is still in the incarnation on which the leader decided. */
     @Tag(15)
@@ -112,4 +139,9 @@ public sealed interface Command {
     @Tag(17)
     @Since(2)
     record OpenGates(long minLeaseEpoch) implements Command {}
+
+    /** Stores a result that the leader has decided outside the state machine, unless {@code key} has a final one. */
+    @Tag(18)
+    @Since(3)
+    record RecordChangeResult(ChangeKey key, ChangeResult result) implements Command {}
 }

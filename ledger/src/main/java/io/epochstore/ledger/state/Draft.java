@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -259,6 +260,7 @@ final class Draft {
                 getNextNodeId() - 1,
                 Math.max(base.lastOperationId(), operations.isEmpty() ? 0 : operations.lastKey()),
                 base.movedBytes() + movedBytes,
+                base.changeRecords(),
                 base.partitionIndex().withChanges(map, allPartitionRecords, changedPartitions));
     }
 
@@ -278,9 +280,14 @@ final class Draft {
         }
         NavigableMap<Long, Operation> merged = new TreeMap<>(base.operations());
         merged.putAll(operations);
+        if (hasVersion3Rules()) {
+            assignEndSequenceNumbers(merged);
+        }
+        List<Operation> newestFirst = new ArrayList<>(merged.descendingMap().values());
+        newestFirst.sort(Comparator.comparingLong(Operation::endSequenceNumber).reversed());
         int refusedCount = 0;
         int finishedCount = 0;
-        for (Operation operation : List.copyOf(merged.descendingMap().values())) {
+        for (Operation operation : newestFirst) {
             boolean isExcess = operation.state() == OperationState.REFUSED
                     ? ++refusedCount > MAX_REFUSED_OPERATIONS
                     : !operation.isActive() && ++finishedCount > MAX_FINISHED_OPERATIONS;
@@ -289,6 +296,18 @@ final class Draft {
             }
         }
         return Collections.unmodifiableNavigableMap(merged);
+    }
+
+    private void assignEndSequenceNumbers(NavigableMap<Long, Operation> merged) {
+        long sequenceNumber = merged.values().stream()
+                .mapToLong(Operation::endSequenceNumber)
+                .max()
+                .orElse(0);
+        for (Operation operation : operations.values()) {
+            if (!operation.isActive() && operation.state() != OperationState.REFUSED) {
+                merged.put(operation.id(), operation.withEndSequenceNumber(++sequenceNumber));
+            }
+        }
     }
 
     private static <T> List<T> appendBounded(List<T> list, List<T> added, int maxSize) {

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.codec.Derived;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param recentHistory the entries of the latest epochs, oldest first
  * @param retiredStoreIds the data directories of the most recently retired nodes
  * @param movedBytes the backfill and repair since the cluster was created, as last recorded
+ * @param changeRecords the results of the latest changes that have an idempotency key, oldest first
  * @param partitionIndex null to have it derived from {@code map} and {@code partitionRecords}
  */
 public record LedgerState(
@@ -37,6 +39,7 @@ public record LedgerState(
         int lastNodeId,
         long lastOperationId,
         long movedBytes,
+        @Since(3) List<ChangeRecord> changeRecords,
         @Derived @Nullable PartitionIndex partitionIndex) {
 
     /** The state before the first command. */
@@ -59,6 +62,7 @@ public record LedgerState(
                 0,
                 0,
                 0,
+                List.of(),
                 null);
     }
 
@@ -99,6 +103,29 @@ public record LedgerState(
                 .streamIrregular()
                 .mapToObj(map::getAssignment)
                 .filter(assignment -> !assignment.isSettled());
+    }
+
+    public @Nullable ChangeResult findChangeResult(ChangeKey key) {
+        return changeRecords.stream()
+                .filter(record -> record.key().equals(key))
+                .map(ChangeRecord::result)
+                .findFirst()
+                .orElse(null);
+    }
+
+    LedgerState withChangeRecords(List<ChangeRecord> newRecords) {
+        return new LedgerState(
+                map,
+                nodeRecords,
+                partitionRecords,
+                operations,
+                recentHistory,
+                retiredStoreIds,
+                lastNodeId,
+                lastOperationId,
+                movedBytes,
+                newRecords,
+                partitionIndex);
     }
 
     public List<Operation> listActiveOperations() {

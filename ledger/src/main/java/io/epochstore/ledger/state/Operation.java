@@ -14,6 +14,7 @@ import java.util.List;
  * @param blockers why it was refused or superseded
  * @param affectedPartitionCount the partitions that were assigned to its nodes; for a declared loss, those that may lose blobs
  * @param isAwaitingFence whether it is a declared loss that has not taken effect yet; see {@link LossDeclaration}
+ * @param endSequenceNumber orders the ends of operations; 0 if it is active or refused, or ended before version 3
  */
 public record Operation(
         long id,
@@ -25,7 +26,8 @@ public record Operation(
         long endTimeMillis,
         List<Blocker> blockers,
         int affectedPartitionCount,
-        @Since(2) boolean isAwaitingFence) {
+        @Since(2) boolean isAwaitingFence,
+        @Since(3) long endSequenceNumber) {
 
     public OperationType getType() {
         return request.type();
@@ -47,7 +49,8 @@ public record Operation(
                 endTimeMillis,
                 blockers,
                 affectedPartitionCount,
-                isAwaitingFence);
+                isAwaitingFence,
+                endSequenceNumber);
     }
 
     Operation withNodeIds(List<Integer> newNodeIds) {
@@ -61,7 +64,8 @@ public record Operation(
                 endTimeMillis,
                 blockers,
                 affectedPartitionCount,
-                isAwaitingFence);
+                isAwaitingFence,
+                endSequenceNumber);
     }
 
     Operation withEnd(OperationState endState, long timeMillis, List<Blocker> causes) {
@@ -75,7 +79,8 @@ public record Operation(
                 timeMillis,
                 causes,
                 affectedPartitionCount,
-                false);
+                false,
+                endSequenceNumber);
     }
 
     Operation withFenceConfirmed() {
@@ -89,6 +94,22 @@ public record Operation(
                 endTimeMillis,
                 blockers,
                 affectedPartitionCount,
-                false);
+                false,
+                endSequenceNumber);
+    }
+
+    Operation withEndSequenceNumber(long sequenceNumber) {
+        return new Operation(
+                id,
+                request,
+                nodeIds,
+                state,
+                epoch,
+                startTimeMillis,
+                endTimeMillis,
+                blockers,
+                affectedPartitionCount,
+                isAwaitingFence,
+                sequenceNumber);
     }
 }

@@ -245,6 +245,7 @@ final class OperationStart {
                 0,
                 List.of(),
                 affectedPartitionCount,
-                request.type() == OperationType.DECLARE_LOSS && !nodeIds.isEmpty() && !draft.isVersion1());
+                request.type() == OperationType.DECLARE_LOSS && !nodeIds.isEmpty() && !draft.isVersion1(),
+                0);
     }
 }

@@ -14,5 +14,9 @@ public enum RejectionCode {
     /** The leader could not reach a majority. The request never takes effect. */
     NO_QUORUM,
     /** The request may take effect, now or later. */
-    OUTCOME_UNKNOWN
+    OUTCOME_UNKNOWN,
+    /** A change of the members would endanger the ledger's majority. */
+    UNSAFE,
+    /** Another change of the members has not ended. */
+    CHANGE_IN_PROGRESS
 }

@@ -15,6 +15,13 @@ public final class StateMachine {
         if (state.getEpoch() == 0 && !(command instanceof Command.Initialize || command instanceof Command.Barrier)) {
             return Transition.createRejected(state, RejectionCode.INVALID_STATE, "the ledger is not initialized yet");
         }
+        ChangeKey key = state.map().hasVersion3Rules() ? ChangeKey.findKey(command) : null;
+        return key == null
+                ? executeCommand(state, command)
+                : ChangeDeduplication.executeOnce(state, key, () -> executeCommand(state, command));
+    }
+
+    private static Transition executeCommand(LedgerState state, Command command) {
         Draft draft = new Draft(state);
         return switch (command) {
             case Command.Barrier _ -> draft.discard();
@@ -34,6 +41,7 @@ public final class StateMachine {
             case Command.ChangeFullness change -> HealthChanges.changeFullness(draft, change);
             case Command.ConfirmLoss confirm -> LossDeclaration.confirmDeclaration(draft, confirm);
             case Command.OpenGates open -> ReplacementGate.openDeclaredGates(draft, open);
+            case Command.RecordChangeResult record -> ChangeDeduplication.recordResult(state, record);
         };
     }
 

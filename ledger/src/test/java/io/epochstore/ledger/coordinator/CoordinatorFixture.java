@@ -360,7 +360,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     void changeSetting(String key, String value) {
         getValue(this.<AdminResult<Settings>>awaitResult(
-                callback -> coordinator.getAdmin().changeSettings(Map.of(key, value), "alice", "", callback)));
+                callback -> coordinator.getAdmin().changeSettings(Map.of(key, value), "alice", "", null, callback)));
     }
 
     ClusterStatus describeCluster() {

@@ -213,7 +213,7 @@ class CoordinatorTest {
         Map<String, String> values = Map.of("down_timeout", "5s", "repair_delay", "soon");
 
         AdminResult<Settings> result = fixture.awaitResult(
-                callback -> fixture.coordinator.getAdmin().changeSettings(values, "alice", "", callback));
+                callback -> fixture.coordinator.getAdmin().changeSettings(values, "alice", "", null, callback));
 
         assertFailure(result, RejectionCode.INVALID_REQUEST);
         assertThat(fixture.getState().map().settings()).isEqualTo(Settings.DEFAULTS);

@@ -241,6 +241,31 @@ class AdminApiTest {
     }
 
     @Test
+    void refusesAMistypedOrRepeatedPrecondition() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNode("node-1");
+            for (String fields : List.of(
+                    "'expected_epoch': ''",
+                    "'expected_epoch': ' '",
+                    "'expected_epoch': 'null'",
+                    "'expected_epoch': 2.5",
+                    "'dry_run': ''",
+                    "'dry_run': 'null'",
+                    "'dry_run': null",
+                    "'dry_run': 0",
+                    "'dry_run': true, 'dry_run': false")) {
+                JsonNode error = ledger.sendChange(
+                                1,
+                                "POST",
+                                "/v1/operations",
+                                "{'type': 'add', 'nodes': ['node-1'], %s}".formatted(fields))
+                        .requireStatus(400);
+                assertThat(error.get("message").asString()).containsAnyOf("expected_epoch", "dry_run");
+            }
+        }
+    }
+
+    @Test
     void documentsTheLengthLimitsOfAnOperationRequest() {
         assertThat(OpenApiDocument.getMaxLength("OperationRequest", "operator"))
                 .isEqualTo(RequestValidation.MAX_NAME_LENGTH);

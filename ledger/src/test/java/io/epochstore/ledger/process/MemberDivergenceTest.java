@@ -147,6 +147,7 @@ class MemberDivergenceTest {
                 state.lastNodeId(),
                 state.lastOperationId(),
                 state.movedBytes() + 1,
+                state.changeRecords(),
                 null);
     }
 

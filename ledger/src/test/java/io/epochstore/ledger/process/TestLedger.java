@@ -243,7 +243,10 @@ final class TestLedger implements AutoCloseable {
 
     /** Repeats an idempotent change through an election, and returns the first definite answer. */
     Reply sendChange(int member, String method, String path, String body) {
-        String idempotencyKey = UUID.randomUUID().toString();
+        return sendChange(member, method, path, body, UUID.randomUUID().toString());
+    }
+
+    Reply sendChange(int member, String method, String path, String body, String idempotencyKey) {
         AtomicReference<Reply> reply = new AtomicReference<>();
         waitUntil(() -> {
             reply.set(sendRequest(member, method, path, body, "Idempotency-Key", idempotencyKey));

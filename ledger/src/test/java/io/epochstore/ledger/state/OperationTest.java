@@ -283,4 +283,22 @@ class OperationTest {
                         Outcome.Rejected.class,
                         rejected -> assertThat(rejected.code()).isEqualTo(expectedCode));
     }
+
+    @Test
+    void retainsALongOperationThatHasJustFinished() {
+        String pendingName = fixture.registerNodes(1, 1).getFirst();
+        Operation drain = fixture.submitOperation(OperationType.DRAIN, fixture.getMemberName(0, 0));
+        Runnable runShortOperation = () -> fixture.applyCommand(new Command.CompleteOperation(
+                0, fixture.submitOperation(OperationType.RETIRE, pendingName).id()));
+        for (int index = 0; index < Draft.MAX_FINISHED_OPERATIONS; index++) {
+            runShortOperation.run();
+        }
+        fixture.runUntilIdle();
+
+        runShortOperation.run();
+
+        assertThat(fixture.getState().operations())
+                .hasSize(Draft.MAX_FINISHED_OPERATIONS)
+                .containsKey(drain.id());
+    }
 }

@@ -94,7 +94,7 @@ class SituationTest {
             kill.run();
             runFor(Duration.ofSeconds(2));
             assertBlobsReadable(client);
-            cluster.log.findLeader().callAdmin(admin -> admin.cancelOperation(drain.id(), "test", _ -> {}));
+            cluster.log.findLeader().callAdmin(admin -> admin.cancelOperation(drain.id(), "test", null, _ -> {}));
             waitForState(NodeState.ACTIVE);
             cluster.listMachines().forEach(StorageMachine::start);
             cluster.log.listMembers().forEach(LedgerMember::start);

@@ -14,7 +14,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /** Conversions between Ratis's types and the ledger's own, and access to Ratis's private fields. */
 final class RatisTypes {
-    private static final long VERSIONS_PER_TERM = 1L << 32;
 
     private RatisTypes() {}
 
@@ -55,7 +54,8 @@ final class RatisTypes {
     static VoterSet toVoterSet(RaftConfiguration configuration, long appliedTerm) {
         List<Voter> voters = toVoters(configuration.getCurrentPeers());
         // The founders' configuration has the index -1.
-        long version = voters.isEmpty() ? 0 : appliedTerm * VERSIONS_PER_TERM + configuration.getLogEntryIndex() + 2;
+        long version =
+                voters.isEmpty() ? 0 : appliedTerm * VoterSet.VERSIONS_PER_TERM + configuration.getLogEntryIndex() + 2;
         return new VoterSet(version, voters, toVoters(configuration.getPreviousPeers()));
     }
 

@@ -18,6 +18,13 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
     /** The fewest voters that keep a majority after a failure. */
     public static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
+    public static final long VERSIONS_PER_TERM = 1L << 32;
+
+    /** Identifies the set's log entry. Unlike {@code version}, it stays the same in a new term. */
+    public long getEntryNumber() {
+        return version % VERSIONS_PER_TERM;
+    }
+
     public List<Voter> listAllVoters() {
         return Stream.concat(voters.stream(), oldVoters.stream()).distinct().toList();
     }

@@ -123,13 +123,14 @@ async function promptForOperation(request, notes) {
 }
 
 function promptForCancellation(id, title) {
+  const idempotencyKey = createIdempotencyKey();
   openPrompt({
     title: `Cancel operation #${id}`,
     paragraphs: createElement('p', { class: 'muted' }, title),
     confirmLabel: 'Cancel the operation',
     isIrreversible: false,
     hasReason: false,
-    submit: () => cancelOperation(id).then(() => true),
+    submit: () => cancelOperation(id, idempotencyKey).then(() => true),
   });
 }
 

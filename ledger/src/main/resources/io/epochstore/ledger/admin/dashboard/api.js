@@ -7,15 +7,17 @@ const SESSION_KEY = `session ${location.pathname}`;
 
 /** A failed request. `status` is 0 if there was no response. */
 export class ApiError extends Error {
-  constructor(status, body) {
+  constructor(status, body, isFinal = false) {
     super(body.message);
     this.status = status;
     this.body = body;
+    /** Whether this is also the result of every earlier attempt. A refused operation is stored with its key. */
+    this.isFinal = isFinal || Number.isInteger(body.id);
   }
 
   /** Whether the request may still take effect. */
   get isOutcomeUnknown() {
-    return this.status === 0 || this.status === 504;
+    return this.status === 0 || (this.status >= 500 && this.status !== 503);
   }
 }
 
@@ -49,8 +51,8 @@ export function submitOperation(request, idempotencyKey) {
   return sendRequest('POST', '/v1/operations', request, { 'Idempotency-Key': idempotencyKey });
 }
 
-export function cancelOperation(id) {
-  return sendRequest('POST', `/v1/operations/${id}/cancel`);
+export function cancelOperation(id, idempotencyKey) {
+  return sendRequest('POST', `/v1/operations/${id}/cancel`, null, { 'Idempotency-Key': idempotencyKey });
 }
 
 /** `crypto.randomUUID` is not available on a page that is served without TLS. */
@@ -88,6 +90,6 @@ async function sendRequest(method, path, requestBody, headers = {}) {
     const cause = response?.ok === false ? `HTTP status ${response.status}` : error.message;
     throw new ApiError(0, { message: `${location.host} does not answer (${cause})` });
   }
-  if (!response.ok) throw new ApiError(response.status, responseBody);
+  if (!response.ok) throw new ApiError(response.status, responseBody, response.headers.has('Epochstore-Final-Result'));
   return responseBody;
 }

@@ -4,8 +4,8 @@ import { createElement, getElement, renderInto } from './dom.js';
 import { createBlockers } from './operations.js';
 
 /**
- * What the dialog is showing, as `{submit}`, or null. A response that belongs to an earlier one is ignored. `submit`
- * resolves to whether the request was accepted.
+ * What the dialog is showing, as `{submit, isOutcomeUnknown}`, or null. A response that belongs to an earlier one is
+ * ignored. `submit` resolves to whether the request was accepted.
  */
 let currentPrompt = null;
 let isSubmitting = false;
@@ -30,7 +30,7 @@ export function openPrompt({ title, paragraphs, confirmLabel, isIrreversible, ha
   getElement('reason').disabled = false;
   getElement('reason-label').hidden = !hasReason;
   getElement('action-dialog').showModal();
-  currentPrompt = { submit };
+  currentPrompt = { submit, isOutcomeUnknown: false };
   return currentPrompt;
 }
 
@@ -65,7 +65,9 @@ async function confirmPrompt(event) {
   try {
     isAccepted = await currentPrompt.submit();
   } catch (error) {
-    showError(currentPrompt, error, error.isOutcomeUnknown);
+    // The failure of one attempt does not show that an earlier attempt has had no effect.
+    currentPrompt.isOutcomeUnknown = error.isOutcomeUnknown || (currentPrompt.isOutcomeUnknown && !error.isFinal);
+    showError(currentPrompt, error, currentPrompt.isOutcomeUnknown);
   }
   setSubmitting(false);
   // The `close` event of an Escape may not have been dispatched yet.

@@ -154,4 +154,21 @@ class LargeClusterDashboardTest {
         assertThat(submissions.getFirst().idempotencyKey()).isNotBlank();
         assertThat(submissions.getFirst().request().path("nodes")).hasSize(MockAdminApi.RACK_SIZE);
     }
+
+    @Test
+    void keepsAnOutcomeUnknownAfterAnAttemptWithoutQuorum() {
+        api.setQuorum(false);
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-rack=rack-17]");
+        browser.clickElement("[data-action=retire]");
+        browser.waitForText("#action-result", "Dry run: accepted");
+        for (String cause : List.of("no answer", "no majority")) {
+            browser.clickElement("#action-confirm");
+            browser.waitForText("#action-result", "The outcome is unknown", cause);
+        }
+
+        api.setQuorum(true);
+        browser.clickElement("#action-confirm");
+        browser.waitForCount("dialog[open]", 0);
+    }
 }

@@ -50,6 +50,7 @@ final class MockAdminApi implements AutoCloseable {
     private final NettyEventLoop loop = new NettyEventLoop("mock-admin-api", Throwable::printStackTrace);
     private final Router router = new Router();
     private final HttpServer server;
+    private volatile boolean hasQuorum = true;
     private volatile int affectedPartitionCount = 48;
     private volatile CompletableFuture<Void> submissionGate = CompletableFuture.completedFuture(null);
 
@@ -80,6 +81,10 @@ final class MockAdminApi implements AutoCloseable {
 
     void setAffectedPartitionCount(int count) {
         affectedPartitionCount = count;
+    }
+
+    void setQuorum(boolean isAvailable) {
+        hasQuorum = isAvailable;
     }
 
     /** Delays the responses to submissions until the returned future is completed. */
@@ -113,6 +118,10 @@ final class MockAdminApi implements AutoCloseable {
             if (submissions.size() == 1) {
                 var _ = submissionGate.thenRun(
                         () -> exchange.sendError(HttpResponseStatus.GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN", "no answer"));
+                return;
+            }
+            if (!hasQuorum) {
+                exchange.sendError(HttpResponseStatus.SERVICE_UNAVAILABLE, "NO_QUORUM", "no majority");
                 return;
             }
         }

@@ -85,12 +85,13 @@ public final class Operator {
 
     void changeSetting(Setting setting, String value) {
         pickMember()
-                .callAdmin(admin -> admin.changeSettings(Map.of(setting.getKey(), value), "simulator", "", _ -> {}));
+                .callAdmin(
+                        admin -> admin.changeSettings(Map.of(setting.getKey(), value), "simulator", "", null, _ -> {}));
     }
 
     void cancelOperation(long operationId) {
         environment.trace(() -> "operator cancels operation " + operationId);
-        pickMember().callAdmin(admin -> admin.cancelOperation(operationId, "simulator", _ -> {}));
+        pickMember().callAdmin(admin -> admin.cancelOperation(operationId, "simulator", null, _ -> {}));
     }
 
     /** Returns the leader, and sometimes another member. */

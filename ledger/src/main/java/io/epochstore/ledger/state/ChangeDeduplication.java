@@ -1,0 +1,101 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.map.OperationState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Stores the result of each change that has an idempotency key, and answers its other attempts with that result. */
+final class ChangeDeduplication {
+    /** Applies to the refusals and to the other results separately, so that a retried refusal displaces only refusals. */
+    static final int MAX_RECORDS = 4096;
+
+    private static final int MAX_MESSAGE_LENGTH = 1024;
+
+    private ChangeDeduplication() {}
+
+    /** Runs {@code execution} unless {@code key} has a result, and stores its outcome. */
+    static Transition executeOnce(LedgerState state, ChangeKey key, Supplier<Transition> execution) {
+        ChangeResult stored = state.findChangeResult(key);
+        if (stored != null) {
+            return replayResult(state, stored);
+        }
+        Transition transition = isKeyReused(state, key) ? replayResult(state, createReuseRejection()) : execution.get();
+        ChangeResult result = switch (transition.outcome()) {
+            case Outcome.Rejected(RejectionCode code, String message) -> new ChangeResult.Rejected(code, message);
+            case Outcome.Decided(Operation operation) ->
+                new ChangeResult.Decided(operation.id(), operation.state() == OperationState.REFUSED);
+            default -> new ChangeResult.Applied();
+        };
+        return new Transition(
+                storeResult(transition.state(), key, result),
+                transition.outcome(),
+                transition.delta(),
+                transition.historyEntry());
+    }
+
+    /** The outcome is that of the result which the key has afterwards. */
+    static Transition recordResult(LedgerState state, Command.RecordChangeResult command) {
+        ChangeResult stored = state.findChangeResult(command.key());
+        if (stored != null
+                && (!(stored instanceof ChangeResult.Started) || command.result() instanceof ChangeResult.Started)) {
+            return replayResult(state, stored);
+        }
+        ChangeResult result =
+                stored == null && isKeyReused(state, command.key()) ? createReuseRejection() : command.result();
+        return replayResult(storeResult(state, command.key(), result), result);
+    }
+
+    /** The key of a rejected request may serve again for the corrected request. */
+    private static boolean isKeyReused(LedgerState state, ChangeKey key) {
+        return state.changeRecords().stream()
+                .anyMatch(record -> record.key().idempotencyKey().equals(key.idempotencyKey())
+                        // OperationStart compares the requests of operations.
+                        && (record.result() instanceof ChangeResult.Applied
+                                || record.result() instanceof ChangeResult.Started));
+    }
+
+    private static ChangeResult createReuseRejection() {
+        return new ChangeResult.Rejected(
+                RejectionCode.IDEMPOTENCY_KEY_REUSED, "the idempotency key belongs to a different request");
+    }
+
+    private static Transition replayResult(LedgerState state, ChangeResult result) {
+        Outcome outcome = switch (result) {
+            case ChangeResult.Applied _, ChangeResult.Started _ -> Outcome.APPLIED;
+            case ChangeResult.Rejected(RejectionCode code, String message) -> new Outcome.Rejected(code, message);
+            case ChangeResult.Decided(long operationId, boolean isRefused) -> {
+                Operation operation = state.operations().get(operationId);
+                yield operation != null
+                        ? new Outcome.Decided(operation)
+                        : new Outcome.Rejected(
+                                RejectionCode.IDEMPOTENCY_KEY_REUSED,
+                                "the idempotency key belongs to operation %d, which was %s and is no longer stored"
+                                        .formatted(operationId, isRefused ? "refused" : "accepted"));
+            }
+        };
+        return Transition.createWithoutEpoch(state, outcome);
+    }
+
+    private static LedgerState storeResult(LedgerState state, ChangeKey key, ChangeResult result) {
+        List<ChangeRecord> newestFirst = new ArrayList<>();
+        newestFirst.add(new ChangeRecord(key, truncateMessage(result)));
+        int sameKindCount = 1;
+        for (ChangeRecord record : state.changeRecords().reversed()) {
+            if (!record.key().equals(key)
+                    && (record.result().isRefusal() != result.isRefusal() || ++sameKindCount <= MAX_RECORDS)) {
+                newestFirst.add(record);
+            }
+        }
+        return state.withChangeRecords(List.copyOf(newestFirst.reversed()));
+    }
+
+    private static ChangeResult truncateMessage(ChangeResult result) {
+        if (result instanceof ChangeResult.Rejected(RejectionCode code, String message)
+                && message.codePointCount(0, message.length()) > MAX_MESSAGE_LENGTH) {
+            return new ChangeResult.Rejected(
+                    code, message.substring(0, message.offsetByCodePoints(0, MAX_MESSAGE_LENGTH)));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,30 @@
+package io.epochstore.ledger.state;
+
+import io.epochstore.core.codec.Tag;
+
+/** What the first attempt of a change has decided for all attempts with its {@link ChangeKey}. */
+public sealed interface ChangeResult {
+    /** The change has taken effect. */
+    @Tag(1)
+    record Applied() implements ChangeResult {}
+
+    /** The change never takes effect. */
+    @Tag(2)
+    record Rejected(RejectionCode code, String message) implements ChangeResult {}
+
+    /** The change has created, refused or cancelled an operation. */
+    @Tag(3)
+    record Decided(long operationId, boolean isRefused) implements ChangeResult {}
+
+    /**
+     * A change of the members has started. This is the only result that a later one replaces.
+     *
+     * @param voterSetEntryNumber of the only voters to which an attempt may apply the change
+     */
+    @Tag(4)
+    record Started(long voterSetEntryNumber) implements ChangeResult {}
+
+    default boolean isRefusal() {
+        return this instanceof Rejected || (this instanceof Decided decided && decided.isRefused());
+    }
+}
