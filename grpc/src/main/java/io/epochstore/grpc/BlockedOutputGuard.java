@@ -39,7 +39,7 @@ final class BlockedOutputGuard extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        if (isBlocked && !account.tryReserve(input.readableBytes())) {
+        if (isBlocked && !account.tryReserve(Math.max(input.readableBytes(), FrameSplitter.FRAME_OVERHEAD_BYTES))) {
             input.release();
             context.pipeline().firstContext().close();
         } else {

@@ -78,16 +78,25 @@ final class CallDispatcher extends HandlerRegistry {
             meter.recordEnd();
             config.statusListener().accept(methodName, code.name());
         };
-        Status refusal = admission.findRefusal(headers, route.role());
+        var addresses = new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress);
+        Channel channel = connections.get(addresses);
+        Status refusal = channel == null ? Status.CANCELLED : admission.findRefusal(headers, route.role());
         if (refusal != null) {
             statusListener.accept(refusal.getCode());
             serverCall.close(refusal, new Metadata());
             return new ServerCall.Listener<>() {};
         }
         var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), meter, statusListener);
-        openCalls.put(call, new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress));
+        openCalls.put(call, addresses);
+        Runnable removeListener = Objects.requireNonNull(channel)
+                .pipeline()
+                .get(FrameSplitter.class)
+                .addCurrentListener(call::recordInput);
         scheduleSweep();
-        return call.startReceiving(parser, route.listenerFactory().apply(call), () -> openCalls.remove(call));
+        return call.startReceiving(parser, route.listenerFactory().apply(call), () -> {
+            removeListener.run();
+            openCalls.remove(call);
+        });
     }
 
     private void scheduleSweep() {

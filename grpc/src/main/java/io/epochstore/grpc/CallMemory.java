@@ -4,16 +4,28 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.admission.Priority;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** What one call holds of its loop's budget. It is released when the transport and all work of the call have ended. */
 final class CallMemory {
     /** Covers the objects of an HTTP/2 stream and its call. */
     private static final int CALL_BYTES = 4 << 10;
 
+    /** A message's compression flag and length. */
+    private static final int MESSAGE_PREFIX_BYTES = 5;
+
+    private record Frame(long endOffset, int memoryBytes) {}
+
     /** Memory that the client fills, and for which it therefore cannot wait. */
     private final MemoryAccount inputAccount;
 
     private final MemoryAccount workAccount;
+    private final Deque<Frame> frames = new ArrayDeque<>(2);
+    private long receivedOffset;
+    private long deliveredOffset;
+    private long frameBytes;
+    private long windowBytes;
     private long messageBytes;
     private int referenceCount = 1;
 
@@ -23,31 +35,46 @@ final class CallMemory {
         inputAccount.charge(CALL_BYTES);
     }
 
-    /** Counts bytes of a request message that have arrived, and returns whether they are within the call's share. */
+    /** Counts a frame that the transport holds until its data is delivered, and returns whether it is within the call's share. */
+    boolean addFrame(int dataBytes, int memoryBytes) {
+        receivedOffset += dataBytes;
+        frames.addLast(new Frame(receivedOffset, memoryBytes));
+        frameBytes += memoryBytes;
+        return updateInputAccount();
+    }
+
+    /** Counts a message instead of the frames that it has used up. */
+    void deliverMessage(int byteCount) {
+        deliveredOffset += MESSAGE_PREFIX_BYTES + byteCount;
+        while (!frames.isEmpty() && frames.getFirst().endOffset() <= deliveredOffset) {
+            frameBytes -= frames.removeFirst().memoryBytes();
+        }
+        addMessageBytes(byteCount);
+    }
+
+    /** Counts memory of a delivered message, and returns whether it is within the call's share. */
     boolean addMessageBytes(long byteCount) {
         messageBytes += byteCount;
-        boolean isWithinShare = inputAccount.tryReserve(byteCount);
-        if (!isWithinShare) {
-            inputAccount.charge(byteCount);
-        }
-        return isWithinShare;
+        return updateInputAccount();
     }
 
     void releaseMessages() {
-        long byteCount = messageBytes;
         messageBytes = 0;
-        inputAccount.release(byteCount);
+        updateInputAccount();
     }
 
+    /** Reserves {@code byteCount} for frames that have yet to arrive, and returns whether that is within the call's share. */
     boolean tryReserveInput(long byteCount) {
-        return inputAccount.tryReserve(byteCount);
+        windowBytes = byteCount;
+        return updateInputAccount();
     }
 
     MemoryAccount.Waiter reserveWork(long byteCount, Runnable onReserved) {
-        if (workAccount.getUsedBytes() + byteCount > Limits.MAX_INLINE_BYTES) {
-            workAccount.setPriority(Priority.BULK);
-        }
-        return workAccount.reserve(byteCount, onReserved);
+        return selectWorkAccount(byteCount).reserve(byteCount, onReserved);
+    }
+
+    boolean tryReserveWork(long byteCount) {
+        return selectWorkAccount(byteCount).tryReserve(byteCount);
     }
 
     void releaseWork(long byteCount) {
@@ -63,5 +90,25 @@ final class CallMemory {
             workAccount.close();
             inputAccount.close();
         }
+    }
+
+    private MemoryAccount selectWorkAccount(long addedBytes) {
+        if (workAccount.getUsedBytes() + addedBytes > Limits.MAX_INLINE_BYTES) {
+            workAccount.setPriority(Priority.BULK);
+        }
+        return workAccount;
+    }
+
+    private boolean updateInputAccount() {
+        long addedBytes = CALL_BYTES + Math.max(windowBytes, frameBytes) + messageBytes - inputAccount.getUsedBytes();
+        if (addedBytes <= 0) {
+            inputAccount.release(-addedBytes);
+            return true;
+        }
+        boolean isWithinShare = inputAccount.tryReserve(addedBytes);
+        if (!isWithinShare) {
+            inputAccount.charge(addedBytes);
+        }
+        return isWithinShare;
     }
 }

@@ -95,6 +95,13 @@ public final class GrpcCall<R> {
                 }));
     }
 
+    /** As {@link #reserveMemory}, for a response that exists already and so must not wait. Throws if the memory is in use. */
+    public void reserveMemoryNow(long byteCount) {
+        if (!memory.tryReserveWork(byteCount)) {
+            throw CallAdmission.OUT_OF_MEMORY.asRuntimeException();
+        }
+    }
+
     /** Returns a part of what {@link #reserveMemory} has reserved. */
     public void releaseMemory(long byteCount) {
         memory.releaseWork(byteCount);
@@ -158,12 +165,12 @@ public final class GrpcCall<R> {
     <Q> ServerCall.Listener<byte[]> startReceiving(
             RequestParser<Q> parser, RequestListener<Q> listener, Runnable onClosed) {
         lastProgressNanos = loop.readNanos();
-        InputTracer.setCurrentListener(this::recordInput);
         requestAdditionalMessage();
         return new ServerCall.Listener<>() {
             @Override
             public void onMessage(byte[] message) {
                 isAwaitingInput = false;
+                memory.deliverMessage(message.length);
                 runGuarded(() -> listener.handleMessage(parser.parseRequest(message, memory)));
             }
 
@@ -217,13 +224,14 @@ public final class GrpcCall<R> {
         return false;
     }
 
-    private void recordInput(long byteCount) {
+    /** See {@link FrameSplitter.DataListener}. */
+    void recordInput(int byteCount, int memoryBytes) {
         bytesSinceProgress += byteCount;
         if (bytesSinceProgress >= GrpcLimits.MIN_PROGRESS_BYTES && !isEnded) {
             bytesSinceProgress = 0;
             lastProgressNanos = loop.readNanos();
         }
-        if (!memory.addMessageBytes(byteCount)) {
+        if (!memory.addFrame(byteCount, memoryBytes)) {
             // This runs inside the transport's parser.
             loop.execute(() -> sendStatus(CallAdmission.OUT_OF_MEMORY));
         }

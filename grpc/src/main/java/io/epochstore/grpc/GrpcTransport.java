@@ -3,9 +3,7 @@ package io.epochstore.grpc;
 import io.epochstore.core.admission.MemoryBudget;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
-import io.grpc.Metadata;
 import io.grpc.Server;
-import io.grpc.ServerStreamTracer;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -47,12 +45,6 @@ final class GrpcTransport {
                 .fallbackHandlerRegistry(dispatcher)
                 // The budget counts a message by its size on the wire, so it must not expand.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
-                .addStreamTracerFactory(new ServerStreamTracer.Factory() {
-                    @Override
-                    public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
-                        return new InputTracer();
-                    }
-                })
                 .maxInboundMessageSize(GrpcLimits.MAX_MESSAGE_BYTES)
                 .flowControlWindow(GrpcLimits.WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(GrpcLimits.MAX_CALLS_PER_CONNECTION)
@@ -72,7 +64,7 @@ final class GrpcTransport {
     /** See {@link HandoffServerChannel#acceptConnection}. */
     void acceptConnection(Channel channel, Runnable onAccepted) {
         dispatcher.addConnection(channel);
-        channel.pipeline().addLast(new BlockedOutputGuard(budget));
+        channel.pipeline().addLast(new FrameSplitter(), new BlockedOutputGuard(budget));
         listener.acceptConnection(channel, onAccepted);
     }
 

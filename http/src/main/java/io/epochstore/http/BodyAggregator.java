@@ -26,9 +26,7 @@ final class BodyAggregator implements BodyConsumer {
         if (newLength > buffer.length) {
             int maxCapacity = exchange.getContentLength() < 0 ? maxBodyBytes : (int) exchange.getContentLength();
             int capacity = Math.clamp(2L * buffer.length, newLength, maxCapacity);
-            if (!exchange.getAccount().tryReserve(capacity - buffer.length)) {
-                throw HttpException.createOverloaded("the memory for request bodies is in use; retry");
-            }
+            exchange.reserveMemory(capacity - buffer.length);
             buffer = Arrays.copyOf(buffer, capacity);
         }
         content.readBytes(buffer, length, newLength - length);

@@ -40,9 +40,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** An unread request body up to this size is discarded, so that the connection stays usable. */
     private static final int MAX_DISCARD_BYTES = 1 << 20;
 
+    /** The backlog that a connection may hold even when the budget is exhausted. */
+    private static final int GUARANTEED_BACKLOG_BYTES = 4 << 10;
+
+    /** The same for a paused transfer. It is exceeded after a half-close, when Netty reads all that the socket has. */
+    private static final int GUARANTEED_TRANSFER_BACKLOG_BYTES = 3 * HttpLimits.MAX_READ_BYTES;
+
     private static final byte[] CONTINUE_HEAD = new ResponseHead().encodeHead(HttpResponseStatus.CONTINUE);
 
     private final Channel channel;
+    private final RequestDecoder decoder;
     private final LoopAssignment assignment;
     private final AtomicInteger abandonedCount;
     private final long timeoutNanos;
@@ -84,11 +91,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
      */
     HttpConnection(
             Channel channel,
+            RequestDecoder decoder,
             LoopAssignment assignment,
             AtomicInteger abandonedCount,
             Duration timeout,
             boolean isSurplus) {
         this.channel = channel;
+        this.decoder = decoder;
         this.assignment = assignment;
         this.abandonedCount = abandonedCount;
         this.timeoutNanos = timeout.toNanos();
@@ -112,6 +121,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext unused, Object message) {
         backlog.addLast((HttpObject) message);
         advance();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext unused) {
+        if (account != null) {
+            loop.getIncompleteHeads().setByteCount(this, decoder.getHeldBytes());
+        }
     }
 
     @Override
@@ -165,8 +181,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** A timeout applies only while the server waits for the client. */
-    void checkTimeout(long nowNanos, boolean isMemoryScarce) {
-        boolean isShortened = isSurplus || (isMemoryScarce && (exchange != null || writer.isBlocked()));
+    void checkTimeout(long nowNanos, boolean isMemoryScarce, boolean isBodyMemoryScarce) {
+        boolean isShortened = isSurplus
+                || (isBodyMemoryScarce && exchange != null && exchange.hasReservedMemory())
+                || (isMemoryScarce && (exchange != null || writer.isBlocked()));
         long limitNanos = isShortened ? Math.min(timeoutNanos, HttpLimits.SHORT_TIMEOUT.toNanos()) : timeoutNanos;
         if (nowNanos - lastProgressNanos < limitNanos) {
             return;
@@ -307,7 +325,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         if (!tryUpdateAccount(account)) {
-            abort();
+            shedBacklog();
             return;
         }
         channel.config().setAutoRead(backlog.permitsReading() && !(isBodyPaused && isBodyPending));
@@ -323,7 +341,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Returns false if a long backlog exceeds its share. Its messages cost far more than the bytes that the client sent. */
+    /** Refuses the request whose body waits, which discards the backlog. No response can precede that of an earlier request. */
+    private void shedBacklog() {
+        if (exchange != null && isBodyPending && !backlog.isLong()) {
+            refuseAndClose(HttpException.createOverloaded("the memory for request bodies is in use; retry"));
+        } else {
+            abort();
+        }
+    }
+
+    /** Returns false if the backlog exceeds its share. The messages of a long one cost far more than the bytes that the client sent. */
     private boolean tryUpdateAccount(MemoryAccount memory) {
         long addedBytes = backlog.getByteCount() + writer.getUnsentBytes() - memory.getUsedBytes();
         if (addedBytes == 0) {
@@ -332,7 +359,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         memory.setPriority(backlog.isLong() ? Priority.SLOW : Priority.INTERACTIVE);
         if (addedBytes < 0) {
             memory.release(-addedBytes);
-        } else if (backlog.isLong()) {
+        } else if (backlog.isLong()
+                || backlog.getByteCount()
+                        > (bodyConsumer == null ? GUARANTEED_BACKLOG_BYTES : GUARANTEED_TRANSFER_BACKLOG_BYTES)) {
             return memory.tryReserve(addedBytes);
         } else {
             memory.charge(addedBytes);
@@ -373,6 +402,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             account.close();
             account = null;
             loop.removeConnection(this);
+            loop.getIncompleteHeads().setByteCount(this, 0);
         }
     }
 

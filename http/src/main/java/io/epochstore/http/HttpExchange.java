@@ -4,6 +4,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.Priority;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -310,13 +311,23 @@ public final class HttpExchange {
         releaseListener = listener;
     }
 
-    /** Returns the account of the request body, which is closed when the exchange is released. */
-    MemoryAccount getAccount() {
+    /** Reserves memory for a body until the exchange is released, or throws {@link HttpException}. Called on the loop, before completion. */
+    public void reserveMemory(long byteCount) {
         if (account == null) {
             // Not INTERACTIVE, so that the bodies of stalled writes leave memory for reads.
             account = loop.getBudget().openAccount(Priority.BULK);
         }
-        return account;
+        if (!account.tryReserve(byteCount)) {
+            throw HttpException.createOverloaded("the memory for request and response bodies is in use; retry");
+        }
+    }
+
+    boolean hasReservedMemory() {
+        return account != null;
+    }
+
+    EventLoop getEventLoop() {
+        return loop.getEventLoop();
     }
 
     /** Returns when the request's head arrived, on the clock of the loop's ticker. */

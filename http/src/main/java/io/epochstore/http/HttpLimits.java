@@ -24,4 +24,13 @@ public record HttpLimits(int maxConnectionCount, Duration timeout) {
     static final int MIN_PROGRESS_BYTES = 64 << 10;
     static final int MAX_REQUEST_LINE_BYTES = 4 << 10;
     static final int MAX_HEADER_BYTES = 8 << 10;
+
+    /** The header lines of a request, or its trailer lines. */
+    static final int MAX_HEADER_COUNT = 100;
+
+    /** The objects of one decoded header line. */
+    static final int HEADER_OVERHEAD_BYTES = 160;
+
+    /** What the incomplete request heads of one loop may hold. */
+    static final int MAX_INCOMPLETE_BYTES = 32 << 20;
 }

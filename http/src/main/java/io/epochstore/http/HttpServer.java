@@ -2,6 +2,8 @@ package io.epochstore.http;
 
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.net.ChannelHandoff;
+import io.epochstore.net.DescriptorReserve;
+import io.epochstore.net.InputCompactor;
 import io.epochstore.net.ServerSockets;
 import io.epochstore.net.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
@@ -12,8 +14,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -133,7 +133,8 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void acceptChannel(Channel channel) {
-        if (countExcessConnections() >= HttpLimits.MAX_SURPLUS_CONNECTION_COUNT) {
+        if (countExcessConnections() >= HttpLimits.MAX_SURPLUS_CONNECTION_COUNT
+                || DescriptorReserve.HTTP.isUsedBy(channel)) {
             channel.unsafe().closeForcibly();
             return;
         }
@@ -152,15 +153,13 @@ public final class HttpServer implements AutoCloseable {
         ServerLoop loop = requestLoops.get(nextLoopIndex);
         nextLoopIndex = (nextLoopIndex + 1) % requestLoops.size();
         boolean isSurplus = countExcessConnections() >= 0;
+        var decoder = new RequestDecoder();
+        var compactor = new InputCompactor(decoder);
         var connection = new HttpConnection(
-                channel, new LoopAssignment(loop, bulkLoops), abandonedCount, limits.timeout(), isSurplus);
-        var decoder = new HttpRequestDecoder(new HttpDecoderConfig()
-                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
-                .setMaxChunkSize(HttpLimits.MAX_READ_BYTES));
+                channel, decoder, new LoopAssignment(loop, bulkLoops), abandonedCount, limits.timeout(), isSurplus);
         ChannelHandler[] handlers = http2Acceptor == null || isSurplus
-                ? new ChannelHandler[] {decoder, connection}
-                : new ChannelHandler[] {new Http2Detector(http2Acceptor), decoder, connection};
+                ? new ChannelHandler[] {compactor, decoder, connection}
+                : new ChannelHandler[] {new Http2Detector(http2Acceptor), compactor, decoder, connection};
         if (channel.isRegistered()) {
             ChannelHandoff.moveChannel(
                     channel, loop.getEventLoop(), () -> channel.pipeline().addLast(handlers));

@@ -1,7 +1,9 @@
 package io.epochstore.http;
 
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -58,7 +60,24 @@ final class InputBacklog {
     }
 
     private static int computeSize(HttpObject message) {
-        return MESSAGE_OVERHEAD_BYTES
-                + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+        int byteCount = MESSAGE_OVERHEAD_BYTES;
+        if (message instanceof HttpRequest request) {
+            byteCount += request.uri().length() + computeHeaderSize(request.headers());
+        }
+        if (message instanceof HttpContent content) {
+            byteCount += content.content().readableBytes();
+        }
+        return byteCount + (message instanceof LastHttpContent last ? computeHeaderSize(last.trailingHeaders()) : 0);
+    }
+
+    private static int computeHeaderSize(HttpHeaders headers) {
+        int byteCount = 0;
+        for (var iterator = headers.iteratorCharSequence(); iterator.hasNext(); ) {
+            var header = iterator.next();
+            byteCount += HttpLimits.HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return byteCount;
     }
 }

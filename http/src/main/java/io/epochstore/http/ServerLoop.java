@@ -1,6 +1,7 @@
 package io.epochstore.http;
 
 import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.net.IncompleteInput;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
@@ -20,6 +21,9 @@ final class ServerLoop {
 
     /** Concurrent, since other loops read its size. */
     private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+
+    private final IncompleteInput<HttpConnection> incompleteHeads =
+            new IncompleteInput<>(HttpLimits.MAX_INCOMPLETE_BYTES, HttpConnection::abort);
 
     private boolean isSweepScheduled;
     private boolean isClosing;
@@ -42,6 +46,10 @@ final class ServerLoop {
 
     RequestQueue getQueue() {
         return queue;
+    }
+
+    IncompleteInput<HttpConnection> getIncompleteHeads() {
+        return incompleteHeads;
     }
 
     MemoryBudget getBudget() {
@@ -102,8 +110,10 @@ final class ServerLoop {
         isSweepScheduled = false;
         scheduleSweep();
         long nowNanos = System.nanoTime();
+        // Read once, or the sweep would leave just enough stalled bodies to keep the pool nearly full.
+        boolean isBodyMemoryScarce = worker.budget().isBulkMemoryScarce();
         for (HttpConnection connection : connections) {
-            connection.checkTimeout(nowNanos, worker.budget().isOvercommitted());
+            connection.checkTimeout(nowNanos, worker.budget().isOvercommitted(), isBodyMemoryScarce);
         }
     }
 }

@@ -416,6 +416,13 @@ final class ClientConnection extends FramedConnection {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        // A client library leaves its process's descriptors to the application.
+                        if (hello.clientName().isEmpty() && DescriptorReserve.OUTGOING.isUsedBy(channel)) {
+                            loop.execute(() ->
+                                    close(ErrorCode.UNREACHABLE, "this process has too few free file descriptors"));
+                            channel.close();
+                            return;
+                        }
                         CongestionControl.DEFAULT.prepareSocket(channel);
                         if (credentials != null) {
                             SslContext sslContext = credentials.getSslContext();

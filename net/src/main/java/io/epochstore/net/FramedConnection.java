@@ -56,7 +56,6 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable ChannelHandlerContext context;
     private long unsentByteCount;
-    private int unparsedByteCount;
     private boolean isFlushScheduled;
     private boolean isParsing;
     private boolean isFrameAdmitted;
@@ -121,8 +120,8 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     void handleUnsentBytesChange(long byteCountChange) {}
 
-    /** Told how the size of the input buffers has changed, not counting an admitted large frame. */
-    void handleUnparsedBytesChange(int byteCountChange) {}
+    /** Told the size of the input buffers after each parse, not counting an admitted large frame. */
+    void setUnparsedBytes(int byteCount) {}
 
     final long getUnsentByteCount() {
         return unsentByteCount;
@@ -281,9 +280,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         int frameBytes = input.getFrameBytes();
         int reservedBytes =
                 isFrameAdmitted && ConnectionAdmission.isLargeBody(frameBytes - Long.BYTES) ? frameBytes : 0;
-        int byteCountChange = Math.max(0, input.getCapacity() - reservedBytes) - unparsedByteCount;
-        unparsedByteCount += byteCountChange;
-        handleUnparsedBytesChange(byteCountChange);
+        setUnparsedBytes(Math.max(0, input.getCapacity() - reservedBytes));
     }
 
     private void controlReading(ChannelHandlerContext readContext, boolean shouldRead) {

@@ -285,7 +285,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 threadFactory,
-                Epoll.isAvailable() ? EpollIoHandler.newFactory(0, strategy) : NioIoHandler.newFactory());
+                Epoll.isAvailable()
+                        ? EpollInterestGuard.wrapFactory(EpollIoHandler.newFactory(0, strategy))
+                        : NioIoHandler.newFactory());
     }
 
     /** The loop's {@link SelectStrategy}. It sleeps outside epoll, so that no sender, timer or other thread pays to wake it. */

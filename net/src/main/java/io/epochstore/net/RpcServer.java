@@ -26,8 +26,7 @@ public final class RpcServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
     /**
-     * Bounds the input that admission has not seen yet: incomplete small frames, and the last read of each paused connection. Past
-     * it, the server closes each connection that adds to them.
+     * Bounds the input that admission has not seen yet: incomplete small frames, and the last read of each paused connection.
      */
     private static final long UNPARSED_LIMIT_BYTES = 128 << 20;
 
@@ -36,6 +35,8 @@ public final class RpcServer implements AutoCloseable {
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final ServerAdmission admission;
+    final IncompleteInput<ServerConnection> unparsedInput =
+            new IncompleteInput<>(UNPARSED_LIMIT_BYTES, ServerConnection::evictInput);
 
     private final NettyEventLoop loop;
     private final ServerConfig config;
@@ -49,7 +50,7 @@ public final class RpcServer implements AutoCloseable {
     private final Runnable closeListener = this::closeConnections;
     private final Channel listener;
     private boolean isClosed;
-    private long unparsedBytes;
+
     private long nextRefusalLogNanos;
 
     private RpcServer(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
@@ -106,14 +107,6 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    void addUnparsedBytes(int byteCountChange) {
-        unparsedBytes += byteCountChange;
-    }
-
-    boolean isPastUnparsedLimit() {
-        return unparsedBytes >= UNPARSED_LIMIT_BYTES;
-    }
-
     /** Logs at a limited rate, since refused peers retry. The message has text from the peer. */
     void logVersionRefusal(@Nullable SocketAddress address, Failure failure) {
         long nowNanos = loop.readNanos();
@@ -139,7 +132,7 @@ public final class RpcServer implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void acceptChannel(Channel channel) {
-        if (socketCount.get() >= MAX_CONNECTION_COUNT) {
+        if (socketCount.get() >= MAX_CONNECTION_COUNT || DescriptorReserve.RPC.isUsedBy(channel)) {
             channel.unsafe().closeForcibly();
             return;
         }

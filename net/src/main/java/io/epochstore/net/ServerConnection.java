@@ -144,13 +144,13 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     }
 
     @Override
-    void handleUnparsedBytesChange(int byteCountChange) {
-        server.addUnparsedBytes(byteCountChange);
-        // Pausing would not help, since only further input completes a frame. Not OVERLOADED, since this also fails
-        // the requests that have started.
-        if (byteCountChange > 0 && server.isPastUnparsedLimit()) {
-            handleProtocolError(new Failure(ErrorCode.UNREACHABLE, config.name() + " has too much unparsed input"));
-        }
+    void setUnparsedBytes(int byteCount) {
+        server.unparsedInput.setByteCount(this, byteCount);
+    }
+
+    void evictInput() {
+        // Not OVERLOADED, since this also fails the requests that have started.
+        handleProtocolError(new Failure(ErrorCode.UNREACHABLE, config.name() + " has too much unparsed input"));
     }
 
     @Override

@@ -233,7 +233,10 @@ public final class TlsAcceptor implements AutoCloseable {
             slotHolders.add(this);
             SslHandler sslHandler = contextSupplier.get().newHandler(channel.alloc());
             sslHandler.setHandshakeTimeoutMillis(0);
-            channel.pipeline().addBefore(channel.pipeline().context(this).name(), null, sslHandler);
+            String ownName = channel.pipeline().context(this).name();
+            channel.pipeline()
+                    .addBefore(ownName, null, new InputCompactor(sslHandler))
+                    .addBefore(ownName, null, sslHandler);
             sslHandler.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
                     releaseResources();

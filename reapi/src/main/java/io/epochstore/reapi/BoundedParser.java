@@ -48,6 +48,14 @@ public final class BoundedParser {
     @SuppressWarnings("unchecked") // A message's parser returns that message's type.
     public static <M extends Message> M parseMessage(M prototype, byte[] encoded, LongConsumer reserveMemory)
             throws InvalidProtocolBufferException {
+        reserveMemory.accept(estimateMemoryBytes(prototype, encoded));
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(encoded).newCodedInput();
+        input.enableAliasing(true);
+        return (M) prototype.getParserForType().parseFrom(input);
+    }
+
+    /** Returns the memory that {@link #parseMessage} needs besides {@code encoded}. */
+    public static long estimateMemoryBytes(Message prototype, byte[] encoded) throws InvalidProtocolBufferException {
         long objectBytes;
         try {
             objectBytes = estimateObjectBytes(prototype.getDescriptorForType(), CodedInputStream.newInstance(encoded));
@@ -58,10 +66,7 @@ public final class BoundedParser {
         if (objectBytes > maxObjectBytes) {
             throw new TooManyFieldsException(encoded.length, objectBytes, maxObjectBytes);
         }
-        reserveMemory.accept(objectBytes);
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(encoded).newCodedInput();
-        input.enableAliasing(true);
-        return (M) prototype.getParserForType().parseFrom(input);
+        return objectBytes;
     }
 
     /** No type of the API contains itself, which bounds the recursion. */

@@ -37,6 +37,11 @@ public final class MemoryBudget {
                 || (bulkPool.hasWaiters() && slowPool.getUsedBytes() > capacityBytes / 4);
     }
 
+    /** Whether less than an eighth of the budget is left for {@link Priority#BULK}. */
+    public boolean isBulkMemoryScarce() {
+        return getFreeBytes(Priority.BULK) < capacityBytes / 8;
+    }
+
     /** Returns the memory that accounts of {@code priority} can still take, which a charge can make negative. */
     long getFreeBytes(Priority priority) {
         long freeBytes = capacityBytes - getUsedBytes();

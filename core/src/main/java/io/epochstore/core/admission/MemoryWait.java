@@ -3,9 +3,9 @@ package io.epochstore.core.admission;
 import io.epochstore.core.runtime.EventLoop;
 
 /** A reservation with a deadline. Its result comes in a task of its own, and so never inside another request's handler. */
-final class MemoryWait {
+public final class MemoryWait {
     /** Called exactly once. */
-    interface Listener {
+    public interface Listener {
         void handleResult(MemoryWait wait, boolean isGranted);
     }
 
@@ -17,7 +17,7 @@ final class MemoryWait {
     private final MemoryAccount.Waiter waiter;
     private boolean isCancelled;
 
-    MemoryWait(EventLoop loop, MemoryAccount account, long byteCount, long deadlineNanos, Listener listener) {
+    public MemoryWait(EventLoop loop, MemoryAccount account, long byteCount, long deadlineNanos, Listener listener) {
         this.loop = loop;
         this.account = account;
         this.byteCount = byteCount;

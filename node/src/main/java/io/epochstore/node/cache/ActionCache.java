@@ -103,7 +103,11 @@ public final class ActionCache {
                 return;
             }
             try {
-                checkOutputs(BoundedParser.parseMessage(ActionResult.getDefaultInstance(), value), value);
+                if (account.tryReserve(OutputCheck.estimateMemoryBytes(ActionResult.getDefaultInstance(), value))) {
+                    checkOutputs(BoundedParser.parseMessage(ActionResult.getDefaultInstance(), value), value);
+                } else {
+                    finish(null);
+                }
             } catch (BoundedParser.TooManyFieldsException e) {
                 finish(null);
             } catch (InvalidProtocolBufferException e) {

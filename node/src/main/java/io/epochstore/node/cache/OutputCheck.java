@@ -1,5 +1,7 @@
 package io.epochstore.node.cache;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.GetResult;
@@ -9,7 +11,10 @@ import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.cache.OutputReferences.Listing;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
+import io.epochstore.reapi.proto.Directory;
+import io.epochstore.reapi.proto.Tree;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -25,9 +30,6 @@ final class OutputCheck {
 
     /** Bounds the memory of one listing, beyond what the budget allows. */
     private static final long MAX_LISTING_BYTES = 64 << 20;
-
-    /** The encoded listing, and the messages and digests that are parsed from it. */
-    private static final int MEMORY_PER_LISTING_BYTE = 3;
 
     private final EventLoop loop;
     private final BlobService blobs;
@@ -45,6 +47,11 @@ final class OutputCheck {
         this.blobs = blobs;
         this.account = account;
         this.callback = callback;
+    }
+
+    /** Returns the memory of a parsed message, and of the digests that a check collects from it, which take about half as much. */
+    static long estimateMemoryBytes(Message prototype, byte[] encoded) throws InvalidProtocolBufferException {
+        return BoundedParser.estimateMemoryBytes(prototype, encoded) * 3 / 2;
     }
 
     void start(ActionResult result) {
@@ -71,7 +78,7 @@ final class OutputCheck {
     }
 
     private void readListing(Listing listing) {
-        if (listing.size() > MAX_LISTING_BYTES || !account.tryReserve(MEMORY_PER_LISTING_BYTE * listing.size())) {
+        if (listing.size() > MAX_LISTING_BYTES || !account.tryReserve(listing.size())) {
             hasFailed = true;
             return;
         }
@@ -79,11 +86,26 @@ final class OutputCheck {
         blobs.readBytes(listing.digest(), listing.size(), result -> {
             if (result instanceof GetResult.Found found && found.size() == listing.size()) {
                 byte[] content = found.content();
-                loop.offload(() -> OutputReferences.fromListing(listing, content), this::finishRead);
+                loop.offload(() -> estimateListingBytes(listing, content), byteCount -> {
+                    if (account.tryReserve(byteCount)) {
+                        loop.offload(() -> OutputReferences.fromListing(listing, content), this::finishRead);
+                    } else {
+                        finishRead(Optional.empty());
+                    }
+                });
             } else {
                 loop.execute(() -> finishRead(Optional.empty()));
             }
         });
+    }
+
+    private static long estimateListingBytes(Listing listing, byte[] content) {
+        try {
+            return estimateMemoryBytes(
+                    listing.isTree() ? Tree.getDefaultInstance() : Directory.getDefaultInstance(), content);
+        } catch (InvalidProtocolBufferException e) {
+            return 0; // The parse fails likewise, before it allocates anything.
+        }
     }
 
     private void finishRead(Optional<OutputReferences> references) {

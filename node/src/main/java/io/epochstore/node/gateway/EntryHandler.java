@@ -21,6 +21,7 @@ import io.epochstore.node.cache.EntryClient;
 import io.epochstore.node.cache.EntryKeys;
 import io.epochstore.node.cache.EntryReader;
 import io.epochstore.node.cache.EntryWriter;
+import io.epochstore.node.service.TransferMemory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -35,6 +36,9 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
     private static final String ENTRY_PREFIX = "/cache/";
     private static final String ENTRY_PATTERN = ENTRY_PREFIX + "{key*}";
     private static final int MAX_KEY_BYTES = 1024;
+
+    /** One chunk, and the read that completes it or the piece that TLS has copied. */
+    private static final int TRANSFER_BYTES = EntryHeader.CHUNK_BYTES + Limits.MAX_INLINE_BYTES;
 
     void addRoutes(Router router, AccessPolicy readPolicy, AccessPolicy writePolicy) {
         router.addRoute(GET, ACTION_PATTERN, readPolicy, 0, this::handleActionGet)
@@ -103,7 +107,8 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
         } else if (size <= Limits.MAX_INLINE_BYTES) {
             new EntryResponse(exchange, reader).start();
         } else if (!exchange.moveToBulkLoop()) {
-            reserveTransferMemory(exchange, new EntryResponse(exchange, reader)::start);
+            reserveTransferMemory(exchange);
+            new EntryResponse(exchange, reader).start();
         }
     }
 
@@ -120,9 +125,8 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
                     _ -> entries.writeValue(
                             key, exchange.getBody(), createResponder(exchange, HttpResponseStatus.CREATED)));
         } else if (!exchange.moveToBulkLoop()) {
-            reserveTransferMemory(
-                    exchange,
-                    () -> exchange.readBody(new EntryReceiver(exchange, entries.createWriter(key, Math.max(0, size)))));
+            reserveTransferMemory(exchange);
+            exchange.readBody(new EntryReceiver(exchange, entries.createWriter(key, Math.max(0, size))));
         }
     }
 
@@ -144,12 +148,14 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
         });
     }
 
-    /** Runs {@code transfer} once there is memory for its chunk, and for the copy that a socket holds. */
-    private void reserveTransferMemory(HttpExchange exchange, Runnable transfer) {
-        MemoryAccount account = budget.openAccount(Priority.BULK);
+    /** Throws {@link HttpException} instead of waiting, since slow transfers may hold their memory for hours. */
+    private void reserveTransferMemory(HttpExchange exchange) {
+        MemoryAccount account = budget.openAccount(Priority.INTERACTIVE);
         exchange.addCompletionListener(account::close);
-        account.reserve(
-                2L * EntryHeader.CHUNK_BYTES, () -> entries.loop().execute(() -> exchange.runGuarded(transfer)));
+        Failed refusal = TransferMemory.reserveBase(budget, account, TRANSFER_BYTES);
+        if (refusal != null) {
+            throw ApiErrors.convertFailure(refusal);
+        }
     }
 
     /** A key is any bytes. Latin-1 maps each to one character, so that invalid UTF-8 cannot make two keys equal. */

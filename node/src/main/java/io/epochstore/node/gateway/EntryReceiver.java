@@ -21,7 +21,8 @@ final class EntryReceiver implements BodyConsumer {
     /** The chunks that are known not to be the last. */
     private final Deque<byte[]> fullChunks = new ArrayDeque<>();
 
-    private byte[] buffer = new byte[EntryHeader.CHUNK_BYTES];
+    private byte[] buffer = new byte[0];
+
     private int length;
     private boolean isWriting;
     private boolean hasBodyEnded;
@@ -34,10 +35,13 @@ final class EntryReceiver implements BodyConsumer {
     @Override
     public void acceptContent(ByteBuf content) {
         while (content.isReadable()) {
-            if (length == buffer.length) {
+            if (length == EntryHeader.CHUNK_BYTES) {
                 fullChunks.add(buffer);
-                buffer = new byte[EntryHeader.CHUNK_BYTES];
+                // The body now pauses, so a second whole buffer would only double the transfer's memory.
+                buffer = new byte[Math.min(content.readableBytes(), EntryHeader.CHUNK_BYTES)];
                 length = 0;
+            } else if (length == buffer.length) {
+                buffer = Arrays.copyOf(buffer, EntryHeader.CHUNK_BYTES);
             }
             int byteCount = Math.min(content.readableBytes(), buffer.length - length);
             content.readBytes(buffer, length, byteCount);

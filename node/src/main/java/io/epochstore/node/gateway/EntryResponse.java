@@ -3,7 +3,11 @@ package io.epochstore.node.gateway;
 import io.epochstore.core.Payload;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.node.cache.EntryReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a value that is not empty, at the client's speed. The head follows the first chunk, so that its loss is a miss. */
@@ -27,7 +31,15 @@ record EntryResponse(HttpExchange exchange, EntryReader reader) {
                     .beginResponse(HttpResponseStatus.OK, reader.getHeader().size());
         }
         long nextOffset = offset + chunk.getLength();
-        exchange.writeContent(
-                chunk, reader.getHeader().isLastChunk(offset) ? exchange::endResponse : () -> readChunk(nextOffset));
+        // A slow client must not pin the receive buffers, which hold other chunks too.
+        ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(chunk.getLength());
+        try {
+            Arrays.stream(chunk.toByteBuffers()).forEach(copy::writeBytes);
+            exchange.writeContent(
+                    new Payload(List.of(copy)),
+                    reader.getHeader().isLastChunk(offset) ? exchange::endResponse : () -> readChunk(nextOffset));
+        } finally {
+            copy.release();
+        }
     }
 }

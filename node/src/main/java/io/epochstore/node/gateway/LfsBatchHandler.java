@@ -42,6 +42,11 @@ record LfsBatchHandler(
     /** The client sends 100 unless it is configured otherwise. */
     private static final int MAX_OBJECT_COUNT = 1000;
 
+    private static final int MAX_REPEATED_LENGTH = 1024;
+
+    /** One object's parsed pointer, lookup and response. */
+    private static final int OBJECT_OVERHEAD_BYTES = 1024;
+
     private static final String MEDIA_TYPE = "application/vnd.git-lfs+json";
     private static final String TRANSFER = "basic";
     private static final String HASH_ALGORITHM = "sha256";
@@ -83,6 +88,7 @@ record LfsBatchHandler(
         BatchRequest request = Json.parseExtensibleRequest(exchange.getBody(), BatchRequest.class);
         List<Pointer> pointers = validateRequest(request);
         String ownUrl = PublicUrls.getBaseUrl(exchange, scheme);
+        exchange.reserveMemory(pointers.size() * estimateObjectBytes(exchange, ownUrl));
         Batch batch = new Batch(exchange, digest -> chooseBaseUrl(digest, ownUrl), pointers);
         List<Digest> digests = pointers.stream()
                 .filter(Pointer::isValid)
@@ -99,6 +105,21 @@ record LfsBatchHandler(
                 throw createUnprocessable(
                         "invalid operation '%s', expected upload or download".formatted(request.operation()));
         }
+    }
+
+    /** Each object's action repeats a URL and the credential, whose characters JSON may double. */
+    private static long estimateObjectBytes(HttpExchange exchange, String ownUrl) {
+        int length = ownUrl.length()
+                + Objects.requireNonNullElse(exchange.findHeader(HttpHeaderNames.AUTHORIZATION), "")
+                        .length();
+        if (length > MAX_REPEATED_LENGTH) {
+            throw new HttpException(
+                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                    "TOO_LARGE",
+                    "the node's URL and the Authorization header have %d characters, expected at most %d"
+                            .formatted(length, MAX_REPEATED_LENGTH));
+        }
+        return OBJECT_OVERHEAD_BYTES + 2L * length;
     }
 
     private String chooseBaseUrl(Digest digest, String ownUrl) {

@@ -18,7 +18,10 @@ record ActionCacheHandler(ActionCache cache) {
                 call.sendStatus(
                         Status.NOT_FOUND.withDescription("no usable result is cached for the action " + actionDigest));
             } else {
-                call.runGuarded(() -> call.reserveMemory(result.getSerializedSize(), () -> call.sendResponse(result)));
+                call.runGuarded(() -> {
+                    call.reserveMemoryNow(result.getSerializedSize());
+                    call.sendResponse(result);
+                });
             }
         });
     }
@@ -29,6 +32,12 @@ record ActionCacheHandler(ActionCache cache) {
         if (!request.hasActionResult()) {
             throw ApiStatuses.createInvalidArgument("action_result is missing");
         }
+        // For the encoded value, and then for the response.
+        call.reserveMemory(
+                request.getActionResult().getSerializedSize(), () -> storeResult(request, actionDigest, call));
+    }
+
+    private void storeResult(UpdateActionResultRequest request, Digest actionDigest, GrpcCall<ActionResult> call) {
         Runnable releaseMemory = call.retainMemory();
         cache.putResult(request.getInstanceName(), actionDigest, request.getActionResult(), failure -> {
             releaseMemory.run();

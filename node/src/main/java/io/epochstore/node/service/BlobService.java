@@ -35,6 +35,7 @@ public final class BlobService {
 
     private final long memoryBytes;
     private final MemoryBudget budget;
+    private final CheckMemory checkMemory;
     private final boolean expectsLargeBlobs;
     private int streamedUploadCount;
 
@@ -58,6 +59,7 @@ public final class BlobService {
         this.memoryBytes = memoryBytes;
         this.expectsLargeBlobs = expectsLargeBlobs;
         budget = new MemoryBudget(memoryBytes);
+        checkMemory = new CheckMemory(loop, memoryBytes / 3);
     }
 
     /** Returns the budget of the transfers, to which the transports on this loop charge their own buffers. */
@@ -98,7 +100,7 @@ public final class BlobService {
 
     /** See {@link ProtocolClient#findMissing(List, Evidence, Consumer)}. */
     public void findMissing(List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
-        client.findMissing(digests, evidence, callback);
+        checkMemory.runCheck(digests.size(), onResult -> client.findMissing(digests, evidence, onResult), callback);
     }
 
     /** Returns a download that has not started. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The memory of one large transfer. It always has {@link #BASE_BYTES}, with which it can proceed one block at a time. More
  * only makes it faster, so it takes that if it is free and never waits for it.
  */
-final class TransferMemory {
+public final class TransferMemory {
     static final int BLOCK_BYTES = 64 << 10;
 
     /** An upload fills one block while it spools another. A download holds one, and TLS holds a copy of it. */
@@ -32,7 +32,12 @@ final class TransferMemory {
     /** Reserves the base, or returns why the transfer cannot start. */
     @Nullable
     Failed reserveBase() {
-        return !budget.isOvercommitted() && baseAccount.tryReserve(BASE_BYTES)
+        return reserveBase(budget, baseAccount, BASE_BYTES);
+    }
+
+    /** As {@link #reserveBase()}, for a transfer that needs {@code byteCount} in an interactive {@code account} and never more. */
+    public static @Nullable Failed reserveBase(MemoryBudget budget, MemoryAccount account, int byteCount) {
+        return !budget.isOvercommitted() && account.tryReserve(byteCount)
                 ? null
                 : new Failed(ErrorCode.OVERLOADED, "this node has too many large transfers in progress; retry");
     }
