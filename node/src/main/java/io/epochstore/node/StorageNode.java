@@ -193,7 +193,8 @@ public final class StorageNode implements RequestHandler {
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
             case Request.Ping _ -> responder.accept(controlHandler.answerPing());
             case Request.PingPeer ping -> controlHandler.pingPeer(ping.nodeId(), responder);
-            case Request.GetInventory _ -> responder.accept(controlHandler.createInventory());
+            case Request.GetInventory _ ->
+                responder.accept(controlHandler.createInventory(config.version(), lease.hasLease()));
             case Request.RaiseMark raise -> controlHandler.raiseMark(raise.mark(), responder);
             case Request.AnnounceMap(long epoch, Endpoint source) -> {
                 mapWatcher.observeEpoch(epoch, source);

@@ -133,8 +133,8 @@ public final class LedgerCommand extends ProcessCommand implements Output.Provid
 
         @Option(
                 names = "--node",
-                paramLabel = "HOST:PORT",
-                description = "The RPC address of a storage node that the source does not know.")
+                paramLabel = "[NAME=]HOST:PORT",
+                description = "The RPC address of a storage node that has moved, or that the source does not know.")
         List<Endpoint> extraNodes = new ArrayList<>();
 
         @Option(

@@ -8,6 +8,7 @@ import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -48,9 +49,19 @@ public sealed interface Response {
     @Tag(5)
     record MemberResult(NestedValue payload) implements Response {}
 
-    /** The partitions of which the store {@code storeId} holds blobs, whether or not a map assigns them to the node. */
+    /**
+     * The partitions of which the store {@code storeId} holds blobs, whether or not a map assigns them to the node.
+     *
+     * @param hasEpochLease whether the node still reaches the majority of a ledger
+     */
     @Tag(6)
-    record Inventory(long epoch, UUID storeId, List<Integer> partitions) implements Response {}
+    record Inventory(
+            long epoch,
+            UUID storeId,
+            List<Integer> partitions,
+            @Since(3) @Nullable ProcessVersion version,
+            @Since(3) boolean hasEpochLease)
+            implements Response {}
 
     /** The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of. */
     @Tag(7)

@@ -23,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every node that holds blobs of a partition joins one of its previous sets, and every node counts as restarted. Only
  * all surviving members cover such a set (P5), so no read is "not found" before each holder has answered "absent" or
- * the current members have copied its blobs.
+ * the current members have copied its blobs. A silent node may hold any partition, and the only copy of a blob if the other
+ * holder's disk is old or empty.
  */
 final class HolderSets {
     private HolderSets() {}
 
     /** Returns {@code map} with those sets. Its epoch is above all that the lost ledger used, by at least 2. */
-    static ClusterMap addHolderSets(ClusterMap map, Map<String, Response.Inventory> inventoriesByName) {
+    static ClusterMap addHolderSets(ClusterMap map, NodeSurvey survey) {
+        List<Integer> allPartitions =
+                IntStream.range(0, map.assignments().size()).boxed().toList();
         List<NodeInfo> nodes = new ArrayList<>();
         Map<Integer, List<Integer>> holderIdsByPartition = new HashMap<>();
         for (NodeInfo node : map.nodes()) {
@@ -37,16 +40,16 @@ final class HolderSets {
                 nodes.add(node);
                 continue;
             }
-            Response.Inventory inventory = inventoriesByName.get(node.name());
+            Response.Inventory inventory = survey.findInventory(node);
             nodes.add(createIncarnation(node, inventory, map.epoch()));
-            for (int partition : inventory == null ? List.<Integer>of() : inventory.partitions()) {
+            for (int partition : inventory == null ? allPartitions : inventory.partitions()) {
                 holderIdsByPartition
                         .computeIfAbsent(partition, _ -> new ArrayList<>())
                         .add(node.id());
             }
         }
-        List<Assignment> assignments = IntStream.range(0, map.assignments().size())
-                .mapToObj(partition -> supersedeSets(
+        List<Assignment> assignments = allPartitions.stream()
+                .map(partition -> supersedeSets(
                         map.getAssignment(partition),
                         holderIdsByPartition.getOrDefault(partition, List.of()),
                         map.epoch()))

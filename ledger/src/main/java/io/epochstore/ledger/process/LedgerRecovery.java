@@ -1,14 +1,17 @@
 package io.epochstore.ledger.process;
 
 import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.EpochLease;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.raft.DivergenceMarker;
+import io.epochstore.ledger.raft.ratis.LogTail;
 import io.epochstore.ledger.raft.ratis.OfflineLog;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.storage.HistoryArchive;
 import io.epochstore.ledger.raft.storage.MemberDirectory;
 import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.ledger.raft.storage.StateFile;
@@ -17,8 +20,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds a ledger of one member after the permanent loss of a majority. See docs/ledger.md.
@@ -28,14 +34,14 @@ import java.util.Set;
  * HolderSets} adds what they hold.
  */
 final class LedgerRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
+
     private final LedgerConfig config;
     private final MemberClient client;
-    private final NodeSurvey survey;
 
     LedgerRecovery(LedgerConfig config, MemberClient client) {
         this.config = config;
         this.client = client;
-        this.survey = new NodeSurvey(client);
     }
 
     long recoverDirectory(Path source, List<Endpoint> extraNodes, Set<String> absentNodeNames) throws IOException {
@@ -48,17 +54,15 @@ final class LedgerRecovery {
             target.requireEmpty();
             if (!Files.isDirectory(source)) {
                 LedgerState backup = StateFile.readState(source);
-                surveyNodes(backup, extraNodes);
-                return writeLedger(target, createState(backup, chooseMap(backup, backup), absentNodeNames));
+                NodeSurvey survey = surveyNodes(backup, extraNodes);
+                return writeLedger(target, createState(backup, survey, absentNodeNames), survey, null);
             }
             try (MemberDirectory survivor = MemberDirectory.open(source);
                     OfflineLog log = new OfflineLog(survivor, readIdentity(survivor, source), client)) {
-                LedgerState last = log.replayLog(Long.MAX_VALUE);
-                surveyNodes(last, extraNodes);
-                LedgerState state =
-                        createState(last, chooseMap(last, log.replayLog(survey.getNewestEpoch())), absentNodeNames);
-                log.copyHistoryTo(target);
-                return writeLedger(target, state);
+                LogTail tail = log.getTail();
+                NodeSurvey survey = surveyNodes(tail.replayLog(Long.MAX_VALUE), extraNodes);
+                LedgerState survivorState = selectState(tail, survey.findNewestMap());
+                return writeLedger(target, createState(survivorState, survey, absentNodeNames), survey, log);
             }
         }
     }
@@ -82,55 +86,66 @@ final class LedgerRecovery {
         return identity;
     }
 
-    private void surveyNodes(LedgerState state, List<Endpoint> extraNodes) throws IOException {
+    private NodeSurvey surveyNodes(LedgerState state, List<Endpoint> extraNodes) throws IOException {
         if (!state.map().clusterId().equals(config.clusterId())) {
             throw new IOException("the source has clusterId=%s and epoch=%d, expected clusterId=%s"
                     .formatted(state.map().clusterId(), state.getEpoch(), config.clusterId()));
         }
-        survey.askAllNodes(state.map(), extraNodes);
-    }
-
-    /**
-     * A saved blob was acknowledged by two nodes at one epoch, so one node cannot hide the placement of a blob, but two
-     * can: by their silence, or by a restart that took them back to their stored map.
-     */
-    private LedgerState createState(LedgerState source, ClusterMap map, Set<String> absentNodeNames)
-            throws IOException {
-        List<String> silentNames = survey.listSilentNames(map).stream()
-                .filter(name -> !absentNodeNames.contains(name))
-                .toList();
-        if (silentNames.size() >= ReplicaSet.WRITE_QUORUM) {
-            throw new IOException(
-                    "the storage nodes %s do not answer, and may hold blobs under a newer placement; start them, or name them as absent"
-                            .formatted(silentNames));
+        long startNanos = System.nanoTime();
+        while (true) {
+            long remainingLeaseNanos = EpochLease.EXPIRY_WAIT_NANOS - (System.nanoTime() - startNanos);
+            NodeSurvey survey = NodeSurvey.askAllNodes(client, state.map(), extraNodes);
+            if (survey.listInventories().stream().noneMatch(Response.Inventory::hasEpochLease)) {
+                return survey;
+            }
+            if (remainingLeaseNanos <= 0) {
+                throw new IOException(
+                        "the storage nodes still reach the majority of a ledger with epoch=%d; stop all of its members, or replace the lost ones instead of recovering"
+                                .formatted(survey.getHighestEpoch()));
+            }
+            LockSupport.parkNanos(remainingLeaseNanos);
         }
-        boolean mayLackPlacements = silentNames.size() + survey.countUnregisteredNodes() >= ReplicaSet.WRITE_QUORUM;
-        return RecoveredState.createState(
-                source,
-                map,
-                newMap -> mayLackPlacements ? HolderSets.addHolderSets(newMap, survey.getInventories()) : newMap,
-                System.currentTimeMillis());
     }
 
     /**
-     * Prefers the source's last map if it continues the nodes' newest one. It does not if it is older, or if the end of
-     * the survivor's log was never committed.
-     *
-     * @param stateAtNodeEpoch the source's state at the nodes' epoch, or a later one that is known to be committed
+     * The end of a survivor's log may never have been committed, and the lost members may have decided those epochs
+     * otherwise. Its changes are resumed if they continue {@code nodeMap}, but its history entries are never published.
      */
-    private ClusterMap chooseMap(LedgerState last, LedgerState stateAtNodeEpoch) {
-        ClusterMap nodeMap = survey.findNewestMap();
+    private static LedgerState selectState(LogTail tail, @Nullable ClusterMap nodeMap) {
+        LedgerState committed = tail.replayCommittedEntries();
         boolean continuesNodeMap = nodeMap == null
-                || stateAtNodeEpoch.getEpoch() > nodeMap.epoch()
-                || stateAtNodeEpoch.map().equals(nodeMap);
-        return continuesNodeMap ? last.map() : Objects.requireNonNull(nodeMap);
+                || committed.getEpoch() >= nodeMap.epoch()
+                || tail.replayLog(nodeMap.epoch()).map().equals(nodeMap);
+        return continuesNodeMap ? tail.replayLog(Long.MAX_VALUE).withHistory(committed.recentHistory()) : committed;
     }
 
-    private long writeLedger(MemberDirectory target, LedgerState state) throws IOException {
+    private static LedgerState createState(LedgerState source, NodeSurvey survey, Set<String> absentNodeNames)
+            throws IOException {
+        ClusterMap nodeMap = survey.findNewestMap();
+        ClusterMap map = nodeMap == null || source.getEpoch() > nodeMap.epoch() ? source.map() : nodeMap;
+        RecoveryEvidence evidence = new RecoveryEvidence(map, survey, absentNodeNames);
+        LedgerState state = RecoveredState.createState(
+                source, map, survey, evidence.mayLackPlacements(), System.currentTimeMillis());
+        evidence.checkCompleteness(state.retiredStoreIds());
+        return state;
+    }
+
+    private long writeLedger(
+            MemberDirectory target, LedgerState state, NodeSurvey survey, @Nullable OfflineLog survivorLog)
+            throws IOException {
         ClusterMap map = state.map();
-        EntryId lastEntry = OfflineLog.createLog(target, state, survey.getMarkedTerm());
-        // Members of the lost ledger that return are then neither admitted nor able to confirm a decision.
-        survey.raiseMarks(lastEntry.toMark());
+        EntryId firstEntry = OfflineLog.createFirstEntry(state.getEpoch(), survey.getHighestMark());
+        new RecoveryFence(client, survey).raiseMarks(firstEntry);
+        OfflineLog.createLog(target, state, firstEntry);
+        if (survivorLog != null) {
+            survivorLog.copyHistoryTo(target);
+        }
+        if (new HistoryArchive(target.getHistoryDirectory()).recordGaps(state)) {
+            LOG.warn(
+                    "the source lacks history entries before epoch={}",
+                    state.recentHistory().getFirst().epoch());
+        }
+        target.writeMarkedNodeCount(survey.listResponders().size());
         Voter voter = Voter.createUnique(config.address());
         // The identity goes last: without it, an interrupted recovery leaves a directory that no member starts on.
         target.writeIdentity(

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.process;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Request;
@@ -8,44 +9,48 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the storage nodes tell a recovery: their newest map and mark, and the partitions of which they hold blobs. */
 final class NodeSurvey {
     /** Shared by the nodes of one round, each of which may answer with a whole map. */
-    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
 
     /** Bounds the memory of the maps in one round of answers. */
     private static final int NODES_PER_ROUND = 16;
 
+    private record Responder(Endpoint endpoint, Response.Inventory inventory) {}
+
     private final MemberClient client;
     private final Set<Endpoint> askedNodes = new HashSet<>();
-    private final Map<String, Response.Inventory> inventoriesByName = new HashMap<>();
+    private final Map<UUID, Responder> respondersByStoreId = new LinkedHashMap<>();
     private final MapHistory maps = new MapHistory();
-    private final List<Endpoint> responders = new ArrayList<>();
-    private long markedTerm;
+    private HighWaterMark highestMark = HighWaterMark.NONE;
+    private long highestEpoch;
 
-    NodeSurvey(MemberClient client) {
+    private NodeSurvey(MemberClient client) {
         this.client = client;
     }
 
-    /** Asks {@code extraNodes}, the nodes of {@code sourceMap}, and then those that newer maps name. */
-    void askAllNodes(ClusterMap sourceMap, List<Endpoint> extraNodes) {
-        askNodes(extraNodes);
-        ClusterMap newest = sourceMap;
-        for (long askedEpoch = 0; askedEpoch < newest.epoch(); ) {
-            askedEpoch = newest.epoch();
-            askNodes(newest.listEndpoints());
-            ClusterMap nodeMap = maps.findMap();
-            newest = nodeMap != null && nodeMap.epoch() > askedEpoch ? nodeMap : newest;
+    /** Asks {@code extraNodes}, the nodes of {@code sourceMap}, and then those that the nodes' maps name. */
+    static NodeSurvey askAllNodes(MemberClient client, ClusterMap sourceMap, List<Endpoint> extraNodes) {
+        NodeSurvey survey = new NodeSurvey(client);
+        survey.askNodes(extraNodes);
+        survey.askNodes(sourceMap.listEndpoints());
+        for (long askedEpoch = 0; askedEpoch < survey.maps.getEpoch(); ) {
+            askedEpoch = survey.maps.getEpoch();
+            survey.askNodes(Objects.requireNonNull(survey.maps.findMap()).listEndpoints());
         }
+        return survey;
     }
 
     @Nullable
@@ -53,36 +58,42 @@ final class NodeSurvey {
         return maps.findMap();
     }
 
-    long getNewestEpoch() {
-        return maps.getEpoch();
+    /** Returns the highest epoch that a node knows of, with or without its map. */
+    long getHighestEpoch() {
+        return highestEpoch;
     }
 
-    long getMarkedTerm() {
-        return markedTerm;
+    HighWaterMark getHighestMark() {
+        return highestMark;
     }
 
-    /** Stores {@code mark} on the nodes that have answered. */
-    void raiseMarks(HighWaterMark mark) {
-        client.askNodes(responders, new Request.RaiseMark(mark), NODE_TIMEOUT);
+    /** Returns one address of each node that has answered. */
+    List<Endpoint> listResponders() {
+        return respondersByStoreId.values().stream().map(Responder::endpoint).toList();
     }
 
-    Map<String, Response.Inventory> getInventories() {
-        return inventoriesByName;
+    List<Response.Inventory> listInventories() {
+        return respondersByStoreId.values().stream().map(Responder::inventory).toList();
     }
 
-    /** Returns the nodes of {@code map} that are not retired and did not answer. */
-    List<String> listSilentNames(ClusterMap map) {
-        return map.listEndpoints().stream()
-                .map(Endpoint::name)
-                .filter(name -> !inventoriesByName.containsKey(name))
+    /** Returns the answer from the data directory of {@code node}, or else from another one under its name. */
+    Response.@Nullable Inventory findInventory(NodeInfo node) {
+        return Stream.concat(
+                        Stream.ofNullable(respondersByStoreId.get(node.storeId())),
+                        respondersByStoreId.values().stream()
+                                .filter(responder -> responder.endpoint.name().equals(node.name())))
+                .map(Responder::inventory)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the nodes that hold blobs in a data directory other than {@code knownStoreIds}. */
+    List<Endpoint> listHoldersExcept(Set<UUID> knownStoreIds) {
+        return respondersByStoreId.values().stream()
+                .filter(responder -> !responder.inventory.partitions().isEmpty()
+                        && !knownStoreIds.contains(responder.inventory.storeId()))
+                .map(Responder::endpoint)
                 .toList();
-    }
-
-    /** Counts the nodes that have restarted without a ledger, and so know only the map that they had stored. */
-    long countUnregisteredNodes() {
-        return inventoriesByName.values().stream()
-                .filter(inventory -> inventory.epoch() == 0)
-                .count();
     }
 
     private void askNodes(List<Endpoint> nodes) {
@@ -97,9 +108,9 @@ final class NodeSurvey {
                 if (updates.get(index) instanceof Response.MapUpdate update
                         && inventories.get(index) instanceof Response.Inventory inventory
                         && marks.get(index) instanceof Response.Mark answer) {
-                    responders.add(round.get(index));
-                    markedTerm = Math.max(markedTerm, answer.mark().term());
-                    inventoriesByName.put(round.get(index).name(), inventory);
+                    respondersByStoreId.put(inventory.storeId(), new Responder(round.get(index), inventory));
+                    highestMark = highestMark.merge(answer.mark());
+                    highestEpoch = Math.max(highestEpoch, answer.epoch());
                     maps.applyUpdate(update);
                 }
             }

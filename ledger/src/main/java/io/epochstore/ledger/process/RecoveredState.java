@@ -2,7 +2,12 @@ package io.epochstore.ledger.process;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.ledger.raft.ratis.OfflineLog;
 import io.epochstore.ledger.state.Assignments;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
@@ -11,10 +16,14 @@ import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.PartitionRecord;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the first state of a recovered ledger from a stored state and the map to resume. */
 final class RecoveredState {
@@ -23,13 +32,21 @@ final class RecoveredState {
 
     private static final int NODE_ID_MARGIN = 1000;
 
+    /** Operation IDs resume at the epoch times this, so two recoveries from one source use different ones. */
+    private static final long OPERATION_IDS_PER_EPOCH = 10;
+
+    /** The only release that answers a survey without its version. */
+    private static final ProcessVersion UNSTATED_VERSION = new ProcessVersion("0.2.0", 2, 2);
+
     private RecoveredState() {}
 
-    /** Creates the state. {@code mapAmendment} receives its map, which already has the new epoch. */
+    /** Creates the state, with {@link HolderSets} if {@code mayLackPlacements}. */
     static LedgerState createState(
-            LedgerState source, ClusterMap map, UnaryOperator<ClusterMap> mapAmendment, long timeMillis) {
+            LedgerState source, ClusterMap map, NodeSurvey survey, boolean mayLackPlacements, long timeMillis) {
         boolean isSourceCurrent = source.map().equals(map);
-        long epoch = Math.max(source.getEpoch(), map.epoch()) + EPOCH_MARGIN;
+        // The nodes may have crashed before they stored a map of an earlier recovery, but its mark is durable.
+        long nodeEpoch = Math.max(survey.getHighestEpoch(), OfflineLog.getRecoveredEpoch(survey.getHighestMark()));
+        long epoch = Math.max(map.epoch(), nodeEpoch) + EPOCH_MARGIN;
         List<Assignment> assignments = map.assignments();
         List<PartitionRecord> partitionRecords = source.partitionRecords();
         NavigableMap<Long, Operation> operations = new TreeMap<>(source.operations());
@@ -42,7 +59,9 @@ final class RecoveredState {
             operations.values().removeIf(Operation::isActive);
         }
         NavigableMap<Integer, NodeRecord> nodeRecords = new TreeMap<>();
-        map.nodes().forEach(node -> nodeRecords.put(node.id(), source.getNodeRecord(node.id())));
+        map.nodes()
+                .forEach(node -> nodeRecords.put(
+                        node.id(), deriveNodeRecord(source, node, survey.findInventory(node), map.clusterVersion())));
         List<HistoryEntry> history = new ArrayList<>(source.recentHistory());
         history.add(new HistoryEntry(
                 epoch,
@@ -52,26 +71,62 @@ final class RecoveredState {
                 HistoryEntry.LEDGER_OPERATOR,
                 "recovered from the state of epoch=%d and the map of epoch=%d"
                         .formatted(source.getEpoch(), map.epoch())));
+        ClusterMap resumedMap = new ClusterMap(
+                map.clusterId(),
+                epoch,
+                map.partitionBits(),
+                map.settings(),
+                map.nodes(),
+                assignments,
+                map.lostDigests(),
+                map.clusterVersion());
         return new LedgerState(
-                mapAmendment.apply(new ClusterMap(
-                        map.clusterId(),
-                        epoch,
-                        map.partitionBits(),
-                        map.settings(),
-                        map.nodes(),
-                        assignments,
-                        map.lostDigests(),
-                        map.clusterVersion())),
+                mayLackPlacements ? HolderSets.addHolderSets(resumedMap, survey) : resumedMap,
                 nodeRecords,
                 partitionRecords,
                 operations,
                 history,
-                source.retiredStoreIds(),
+                listRetiredStoreIds(source, map),
                 nodeRecords.keySet().stream().reduce(source.lastNodeId(), Math::max) + NODE_ID_MARGIN,
-                source.lastOperationId() + EPOCH_MARGIN,
+                Math.max(source.lastOperationId() + EPOCH_MARGIN, epoch * OPERATION_IDS_PER_EPOCH),
                 source.movedBytes(),
                 source.changeRecords(),
                 null);
+    }
+
+    /** Keeps of the source's record only what concerns the state and the incarnation that {@code node} still has. */
+    private static NodeRecord deriveNodeRecord(
+            LedgerState source, NodeInfo node, Response.@Nullable Inventory inventory, int clusterVersion) {
+        NodeInfo sourceNode = source.map().findNode(node.id());
+        NodeRecord record = source.getNodeRecord(node.id());
+        if (sourceNode == null
+                || sourceNode.state() != node.state()
+                || sourceNode.stopRequestEpoch() != node.stopRequestEpoch()) {
+            record = record.withFlags(false, false).withMaintenanceDuration(0);
+        }
+        ProcessVersion version = record.version();
+        if (inventory != null && node.state() != NodeState.RETIRED) {
+            version = Objects.requireNonNullElse(inventory.version(), UNSTATED_VERSION);
+        } else if (sourceNode == null || sourceNode.incarnation() != node.incarnation()) {
+            version = new ProcessVersion("unknown", clusterVersion, clusterVersion);
+        }
+        return record.withProcess(record.startId(), version, record.supersededIncarnation());
+    }
+
+    /** A node leaves the map only some time after it was retired. */
+    private static List<UUID> listRetiredStoreIds(LedgerState source, ClusterMap map) {
+        Set<UUID> storeIds = new LinkedHashSet<>(source.retiredStoreIds());
+        source.map().nodes().stream()
+                .filter(node -> map.findNode(node.id()) == null)
+                .forEach(node -> storeIds.add(node.storeId()));
+        for (NodeInfo node : map.nodes()) {
+            if (node.state() == NodeState.RETIRED) {
+                storeIds.add(node.storeId());
+            } else {
+                storeIds.remove(node.storeId());
+            }
+        }
+        return List.copyOf(storeIds);
     }
 
     /** The gate is the newest set that a replacement superseded. A settled set needs none: its successors have synced. */

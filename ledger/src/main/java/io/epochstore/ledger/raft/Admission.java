@@ -44,6 +44,7 @@ final class Admission {
     private final MemberClient client;
     private final WitnessClient witnesses;
     private final Set<MemberAddress> knownMembers;
+    private final int markedNodeCount;
     private @Nullable LogSummary bestLog;
     private volatile String obstacle = "the member is starting";
 
@@ -53,12 +54,14 @@ final class Admission {
             VotingGate gate,
             MemberClient client,
             WitnessClient witnesses,
-            List<MemberAddress> seeds) {
+            List<MemberAddress> seeds,
+            int markedNodeCount) {
         this.replica = replica;
         this.log = log;
         this.gate = gate;
         this.client = client;
         this.witnesses = witnesses;
+        this.markedNodeCount = markedNodeCount;
         knownMembers = new LinkedHashSet<>(seeds);
         knownMembers.add(replica.getSelf().address());
     }
@@ -86,7 +89,7 @@ final class Admission {
     private boolean tryCommitBarrier() {
         List<MemberStatus> statuses = collectStatuses();
         MemberStatus leader = findLeader(statuses);
-        if (leader != null) {
+        if (leader != null && (gate.isOpen() || !leader.voter().equals(replica.getSelf()))) {
             try {
                 MemberRequest request = new MemberRequest.CommitBarrier();
                 EntryId entry = client.callMember(
@@ -126,7 +129,9 @@ final class Admission {
                     best.voter().address(), new MemberRequest.SummarizeLog(), LogSummary.class, SUMMARY_TIMEOUT);
         }
         witnesses.getNodeReports().checkLogEpoch(bestLog.epoch());
-        return new AdmissionRule(statuses, bestLog, witnesses.readMarks(bestLog.witnesses())).computeBound();
+        AdmissionRule rule = new AdmissionRule(statuses, bestLog, witnesses.readMarks(bestLog.witnesses()));
+        rule.checkRecoveryWitnesses(markedNodeCount);
+        return rule.computeBound();
     }
 
     /** Takes the position of a voter with this member's address and another disk. Any other addition is an operator's. */

@@ -150,12 +150,16 @@ final class MembershipChanger {
                 replica.changeVoters(current, larger);
                 current = larger;
             }
+            HistoryHandover.awaitCopies(client, current, next);
             replica.changeVoters(current, next);
             LOG.info(
                     "changed the voters to {}", next.stream().map(Voter::raftId).toList());
         } catch (IOException e) {
+            Kind kind = e instanceof HistoryHandover.IncompleteException
+                    ? Kind.UNSAFE
+                    : RatisReplica.classifyChangeFailure(e);
             throw new MembershipException(
-                    current.equals(initial) ? RatisReplica.classifyChangeFailure(e) : Kind.OUTCOME_UNKNOWN,
+                    current.equals(initial) ? kind : Kind.OUTCOME_UNKNOWN,
                     "the change of members did not complete: " + e.getMessage());
         }
     }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.rpc.EntryId;
@@ -26,6 +27,7 @@ final class Proposer {
     private static final Duration MAX_CHECKSUM_INTERVAL = Duration.ofSeconds(2);
 
     private final RatisReplica replica;
+    private final VotingGate gate;
     private final StateChecksums checksums;
     private final NodeReports nodeReports;
     private final AtomicLong lastCommandIndex = new AtomicLong();
@@ -37,8 +39,9 @@ final class Proposer {
 
     private long publishedIndex;
 
-    Proposer(RatisReplica replica, StateChecksums checksums, NodeReports nodeReports) {
+    Proposer(RatisReplica replica, VotingGate gate, StateChecksums checksums, NodeReports nodeReports) {
         this.replica = replica;
+        this.gate = gate;
         this.checksums = checksums;
         this.nodeReports = nodeReports;
     }
@@ -62,6 +65,10 @@ final class Proposer {
     /** Returns why this member must decide nothing, or null. May replay the log. */
     @Nullable
     String findObstacle() {
+        // A sole voter elects itself and commits without any message that the gate could refuse.
+        if (!gate.isOpen()) {
+            return "the member is not admitted";
+        }
         try {
             // A follower may apply and publish an epoch before the leader does.
             if (nodeReports.hasEpochAbove(replica.getApplied().state().getEpoch())) {

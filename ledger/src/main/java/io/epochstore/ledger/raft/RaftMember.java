@@ -70,6 +70,7 @@ public final class RaftMember implements Closeable {
     private final Host host;
     private final MemberClient client;
     private final HistoryArchive archive;
+    private final HistoryCopier historyCopier;
     private final RatisRpc rpc;
     private final RatisReplica replica;
     private final StateChecksums checksums = new StateChecksums();
@@ -112,11 +113,12 @@ public final class RaftMember implements Closeable {
         RatisStateMachine stateMachine =
                 new RatisStateMachine(archive, this::acceptApplied, this::verifyChecksum, host::terminate);
         replica = new RatisReplica(identity, directory.getRaftDirectory(), rpc, stateMachine);
+        historyCopier = new HistoryCopier(replica, client, archive);
         divergenceDetector = new DivergenceDetector(replica, client, checksums, divergenceMarker);
         confirmer = new MarkConfirmer(replica, client, witnesses);
-        proposer = new Proposer(replica, checksums, witnesses.getNodeReports());
+        proposer = new Proposer(replica, gate, checksums, witnesses.getNodeReports());
         log = new ReplicatedLog(coordinatorLoop, replica, proposer);
-        admission = new Admission(replica, log, gate, client, witnesses, seeds);
+        admission = new Admission(replica, log, gate, client, witnesses, seeds, directory.readMarkedNodeCount());
         freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
         versions = new MemberVersions(client);
@@ -137,7 +139,7 @@ public final class RaftMember implements Closeable {
             VersionGate.checkSupported(replica.getApplied().state().map().clusterVersion());
             versions.announceVersion(
                     replica.getSelf().address(), replica.getVoterSet().listAllVoters());
-            completeArchive();
+            historyCopier.maintainArchive();
         });
     }
 
@@ -252,7 +254,7 @@ public final class RaftMember implements Closeable {
      */
     public List<HistoryEntry> listHistory(LedgerState state, long afterEpoch, int limit) throws IOException {
         List<HistoryEntry> window = state.recentHistory();
-        if (!window.isEmpty() && afterEpoch + 1 < window.getFirst().epoch() && !completeArchive()) {
+        if (!window.isEmpty() && afterEpoch + 1 < window.getFirst().epoch() && !historyCopier.completeArchive()) {
             throw new IOException("the history before epoch=%d may be on a member that does not answer"
                     .formatted(window.getFirst().epoch()));
         }
@@ -309,24 +311,6 @@ public final class RaftMember implements Closeable {
                 yield new MemberReply.Payload(new byte[0]);
             }
         };
-    }
-
-    /** Copies the history that a snapshot skipped. Returns false if a member that may have more does not answer. */
-    private boolean completeArchive() {
-        boolean haveAllAnswered = true;
-        for (Voter voter : replica.getVoterSet().voters()) {
-            if (archive.isComplete(replica.getApplied().state().recentHistory())) {
-                return true;
-            }
-            try {
-                archive.copyMissingChunks(client, voter.address());
-            } catch (IOException e) {
-                LOG.info("cannot copy the history archive: {}", e.getMessage());
-                haveAllAnswered = false;
-            }
-        }
-        return haveAllAnswered
-                || archive.isComplete(replica.getApplied().state().recentHistory());
     }
 
     private void superviseRatis() throws InterruptedException {

@@ -132,6 +132,21 @@ public record LedgerState(
         return operations.values().stream().filter(Operation::isActive).toList();
     }
 
+    public LedgerState withHistory(List<HistoryEntry> newHistory) {
+        return new LedgerState(
+                map,
+                nodeRecords,
+                partitionRecords,
+                operations,
+                newHistory,
+                retiredStoreIds,
+                lastNodeId,
+                lastOperationId,
+                movedBytes,
+                changeRecords,
+                partitionIndex);
+    }
+
     @Override
     public String toString() {
         return "LedgerState[%s, operationCount=%d]".formatted(map, operations.size());

@@ -26,7 +26,7 @@ public record NodeRecord(
         @Since(2) long maintenanceDurationNanos) {
     static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0, 0);
 
-    NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion, long newSupersededIncarnation) {
+    public NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion, long newSupersededIncarnation) {
         return new NodeRecord(
                 newStartId,
                 movedBytes,
@@ -48,7 +48,7 @@ public record NodeRecord(
                 maintenanceDurationNanos);
     }
 
-    NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
+    public NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
         return new NodeRecord(
                 startId,
                 movedBytes,
@@ -59,7 +59,7 @@ public record NodeRecord(
                 maintenanceDurationNanos);
     }
 
-    NodeRecord withMaintenanceDuration(long newDurationNanos) {
+    public NodeRecord withMaintenanceDuration(long newDurationNanos) {
         return new NodeRecord(
                 startId,
                 movedBytes,

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.ledger.raft.ratis.UncommittedEntries;
+import io.epochstore.ledger.state.Command;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.JsonNode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class LedgerRecoveryTest {
@@ -24,9 +28,7 @@ class LedgerRecoveryTest {
     void resumesThePlacementThatWasMadeAfterTheBackup() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             StubNode firstNode = ledger.startNode("node-1");
-            Path backup = Files.write(
-                    directory.resolve("backup"),
-                    ledger.sendChange(1, "GET", "/v1/ledger/backup", "").body());
+            Path backup = ledger.saveBackup(1);
             ledger.startNode("node-2");
             ledger.startNode("node-3");
             ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-1', 'node-2', 'node-3']}")
@@ -67,6 +69,7 @@ class LedgerRecoveryTest {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.startNode("node-1").close();
             ledger.startNode("node-2").close();
+            ledger.startNode("node-3");
             ledger.setScrubRate(3, 7);
             ledger.getEpoch(3);
             ledger.stopMembers(1, 2, 3);
@@ -81,6 +84,47 @@ class LedgerRecoveryTest {
                             .at("/settings/scrub_rate")
                             .asString())
                     .isEqualTo("7B");
+        }
+    }
+
+    @Test
+    void admitsOnlyTheLaterOfTwoRecoveredLedgers() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startNodes(3);
+            Path backup = ledger.saveBackup(1);
+            ledger.stopMembers(1, 2, 3);
+            recoverMember(ledger, 4, backup, Set.of());
+            long epoch = recoverMember(ledger, 5, backup, Set.of());
+
+            nodes.forEach(node -> node.setReachable(false));
+            ledger.startMembers(4, 5);
+            ledger.waitForObstacle(4, "0 storage nodes have reported their marks");
+            nodes.forEach(node -> node.setReachable(true));
+
+            assertThat(ledger.getEpoch(5)).isEqualTo(epoch);
+            ledger.waitForObstacle(4, "a storage node holds the mark");
+            ledger.sendRequest(4, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}")
+                    .requireStatus(503);
+        }
+    }
+
+    /** The lost members may have replaced the survivor's last entry. */
+    @Test
+    void publishesNoHistoryEntryThatIsNotKnownToBeCommitted() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNodes(3);
+            long committedEpoch = ledger.getEpoch(1);
+            ledger.stopMembers(1, 2, 3);
+            UncommittedEntries.appendCommand(
+                    ledger.getDirectory(1),
+                    new Command.ChangeSettings(0, new TreeMap<>(Map.of("scrub_rate", "1B")), "alice", "uncommitted"));
+
+            long epoch = recoverMember(ledger, 4, ledger.getDirectory(1), Set.of());
+            ledger.startMembers(4);
+
+            assertThat(ledger.awaitFresh(4, "/v1/history").findValues("epoch"))
+                    .map(JsonNode::asLong)
+                    .endsWith(committedEpoch, epoch);
         }
     }
 

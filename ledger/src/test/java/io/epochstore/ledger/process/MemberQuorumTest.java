@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -144,9 +143,7 @@ class MemberQuorumTest {
     void admitsTheRecoveredLedgerAndNotTheLostOne() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.startNodes(3);
-            Path backup = Files.write(
-                    directory.resolve("backup"),
-                    ledger.sendChange(1, "GET", "/v1/ledger/backup", "").body());
+            Path backup = ledger.saveBackup(1);
             ledger.stopMembers(3);
             ledger.setScrubRate(1, 1);
             ledger.stopMembers(1, 2);

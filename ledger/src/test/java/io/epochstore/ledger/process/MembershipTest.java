@@ -10,15 +10,11 @@ import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -131,22 +127,10 @@ class MembershipTest {
             int leader = ledger.findLeader(1);
             int follower = leader % 3 + 1;
             ledger.stopMembers(follower);
-            AtomicInteger nextRate = new AtomicInteger();
-            try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
-                for (int writer = 0; writer < 100; writer++) {
-                    writers.execute(() -> {
-                        for (int rate; (rate = nextRate.incrementAndGet()) < epochCount; ) {
-                            ledger.setScrubRate(leader, rate);
-                        }
-                    });
-                }
-            }
+            ledger.advanceEpochs(leader, epochCount - 1);
             long epoch = ledger.getEpoch(leader);
             assertThat(epoch).isGreaterThanOrEqualTo(epochCount);
-            try (Stream<Path> files = Files.walk(ledger.getDirectory(leader))) {
-                assertThat(files.filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+")))
-                        .hasSizeBetween(1, 3);
-            }
+            assertThat(TestLedger.listSnapshots(ledger.getDirectory(leader))).hasSizeBetween(1, 3);
 
             ledger.startMembers(follower, 4);
             ledger.sendChange(leader, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(4)))

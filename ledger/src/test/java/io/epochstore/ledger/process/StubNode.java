@@ -15,6 +15,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.RpcServer;
@@ -142,7 +143,9 @@ final class StubNode implements AutoCloseable {
                 mark = mark.merge(raise.mark());
                 yield new Response.Mark(registration.storeId(), mark, maps.getEpoch());
             }
-            case Request.GetInventory _ -> new Response.Inventory(maps.getEpoch(), registration.storeId(), List.of());
+            case Request.GetInventory _ ->
+                new Response.Inventory(
+                        maps.getEpoch(), registration.storeId(), List.of(), ProcessVersion.CURRENT, false);
             case BlobRequest.CheckDigests check ->
                 new Response.Holdings(
                         maps.getEpoch(),

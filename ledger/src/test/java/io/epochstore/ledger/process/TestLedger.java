@@ -27,6 +27,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -110,6 +112,13 @@ final class TestLedger implements AutoCloseable {
             }
         }
         throw new IllegalStateException("no free port from " + FIRST_PORT);
+    }
+
+    static List<Path> listSnapshots(Path dataDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            return files.filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
+                    .toList();
+        }
     }
 
     void formatFounders() throws IOException {
@@ -259,6 +268,26 @@ final class TestLedger implements AutoCloseable {
     void setScrubRate(int member, long byteCount) {
         sendChange(member, "PATCH", "/v1/settings", "{'scrub_rate': '%dB'}".formatted(byteCount))
                 .requireStatus(200);
+    }
+
+    /** Makes at least {@code epochCount} epochs. */
+    void advanceEpochs(int member, int epochCount) {
+        AtomicInteger nextRate = new AtomicInteger();
+        try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int writer = 0; writer < 100; writer++) {
+                writers.execute(() -> {
+                    for (int rate; (rate = nextRate.incrementAndGet()) <= epochCount; ) {
+                        setScrubRate(member, rate);
+                    }
+                });
+            }
+        }
+    }
+
+    Path saveBackup(int member) throws IOException {
+        return Files.write(
+                directory.resolve("backup"),
+                sendChange(member, "GET", "/v1/ledger/backup", "").body());
     }
 
     /** Sends a request with the admin token. A single quote in {@code body} stands for a double quote. */

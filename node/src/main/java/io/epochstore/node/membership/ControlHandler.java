@@ -9,6 +9,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Setting;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.WriteResult;
 import java.util.List;
@@ -64,13 +65,13 @@ public final class ControlHandler {
                                 response instanceof Response.Failure failure ? failure : null)));
     }
 
-    public Response createInventory() {
+    public Response createInventory(ProcessVersion version, boolean hasEpochLease) {
         List<Integer> partitions = context.store().listPartitionUsage().stream()
                 .filter(usage -> usage.blobCount() > 0)
                 .map(PartitionUsage::partition)
                 .toList();
         return new Response.Inventory(
-                context.view().getReportedEpoch(), context.store().getStoreId(), partitions);
+                context.view().getReportedEpoch(), context.store().getStoreId(), partitions, version, hasEpochLease);
     }
 
     /** Needs no registration, since the ledger may need the marks before it can register anyone. */

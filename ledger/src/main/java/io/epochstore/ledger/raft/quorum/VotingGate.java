@@ -29,6 +29,10 @@ public final class VotingGate {
                         Collections.min(List.of(current.lastEntry, newBound.lastEntry)));
     }
 
+    public boolean isOpen() {
+        return bound != null;
+    }
+
     /** Throws {@link IOException} while the gate is closed. */
     public Bound getBound() throws IOException {
         Bound current = bound;

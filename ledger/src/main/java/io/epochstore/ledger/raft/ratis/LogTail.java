@@ -45,6 +45,18 @@ public final class LogTail {
         return state;
     }
 
+    /** Returns the last state that the log shows to be committed. A sole voter commits all that it has stored. */
+    public LedgerState replayCommittedEntries() {
+        long committedIndex = voterSet.listAllVoters().size() == 1 ? Long.MAX_VALUE : findCommittedIndex();
+        LedgerState state = applied.state();
+        for (LogEntryProto entry : entries) {
+            if (entry.getIndex() <= committedIndex) {
+                state = applyEntry(state, entry);
+            }
+        }
+        return state;
+    }
+
     public LogSummary summarizeLog() {
         long committedIndex = findCommittedIndex();
         LedgerState state = applied.state();

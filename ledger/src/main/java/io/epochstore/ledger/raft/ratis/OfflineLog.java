@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.ratis;
 
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.rpc.EntryId;
@@ -13,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.SizeInBytes;
@@ -44,15 +46,24 @@ public final class OfflineLog implements Closeable {
     }
 
     /**
-     * Creates the Raft storage of a ledger that starts with {@code state}. Its term and index rise with the epoch, so
-     * members and nodes prefer it to the lost ledger just as they prefer the epoch.
+     * Returns the first entry of a recovered log. Its term and index rise with {@code epoch}, so members and nodes prefer it
+     * to the lost ledger just as they prefer the epoch. A random part of the term tells concurrent recoveries apart.
      *
-     * @param markedTerm the highest term in the marks of the storage nodes
-     * @return the last entry of the new log
+     * @param mark the highest mark on the storage nodes
      */
-    public static EntryId createLog(MemberDirectory directory, LedgerState state, long markedTerm) throws IOException {
-        EntryId entry =
-                new EntryId(Math.max(state.getEpoch(), markedTerm + TERM_MARGIN), state.getEpoch() * INDEXES_PER_EPOCH);
+    public static EntryId createFirstEntry(long epoch, HighWaterMark mark) {
+        long term = Math.max(epoch, mark.term() + TERM_MARGIN)
+                + ThreadLocalRandom.current().nextLong(TERM_MARGIN);
+        return new EntryId(term, epoch * INDEXES_PER_EPOCH);
+    }
+
+    /** Returns at least the first epoch of every recovery that has left {@code mark}, or a lower one. */
+    public static long getRecoveredEpoch(HighWaterMark mark) {
+        return mark.entryIndex() / INDEXES_PER_EPOCH;
+    }
+
+    /** Creates the Raft storage of a ledger that starts with {@code state} at {@code entry}. */
+    public static void createLog(MemberDirectory directory, LedgerState state, EntryId entry) throws IOException {
         Path groupDirectory =
                 directory.getRaftDirectory().resolve(state.map().clusterId().toString());
         try (RaftStorage storage = RaftStorage.newBuilder()
@@ -67,12 +78,10 @@ public final class OfflineLog implements Closeable {
             RatisStateMachine.writeSnapshot(snapshotDirectory, new AppliedState(entry, state));
         }
         RecordFile.syncTree(directory.getRaftDirectory());
-        return entry;
     }
 
-    /** Returns the last state of the log, committed or not, up to {@code maxEpoch}; or the snapshot's if that is later. */
-    public LedgerState replayLog(long maxEpoch) throws IOException {
-        return replica.getTail().replayLog(maxEpoch);
+    public LogTail getTail() throws IOException {
+        return replica.getTail();
     }
 
     public void copyHistoryTo(MemberDirectory target) throws IOException {

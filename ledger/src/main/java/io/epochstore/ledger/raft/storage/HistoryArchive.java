@@ -50,7 +50,10 @@ public final class HistoryArchive {
     /** Writes the complete chunks of {@code state}, and from now on writes every chunk in its committed version. */
     public void archiveState(LedgerState state) throws IOException {
         clusterVersion = state.map().clusterVersion();
-        archiveWindow(state.recentHistory());
+        List<HistoryEntry> window = state.recentHistory();
+        if (!window.isEmpty()) {
+            archiveWindow(window, getChunkNumber(window.getFirst().epoch() + CHUNK_EPOCHS - 1));
+        }
     }
 
     /** Copies every chunk unchanged, and so in its own version. */
@@ -65,12 +68,19 @@ public final class HistoryArchive {
         RecordFile.syncTree(targetDirectory);
     }
 
-    /** Writes the chunks that lie wholly in {@code window} and are not yet on disk. */
-    private void archiveWindow(List<HistoryEntry> window) throws IOException {
-        if (window.isEmpty()) {
-            return;
-        }
-        long firstNumber = getChunkNumber(window.getFirst().epoch() + CHUNK_EPOCHS - 1);
+    /**
+     * For a recovery, writes the chunks that the source lacks with what {@code state} has of them, so that no member
+     * expects them from another. Returns whether there were any.
+     */
+    public boolean recordGaps(LedgerState state) throws IOException {
+        archiveState(state);
+        boolean hasGaps = !isComplete(state.recentHistory());
+        archiveWindow(state.recentHistory(), 0);
+        return hasGaps;
+    }
+
+    /** Writes the chunks from {@code firstNumber} that end in {@code window} and are not yet on disk. */
+    private void archiveWindow(List<HistoryEntry> window, long firstNumber) throws IOException {
         long openNumber = getChunkNumber(window.getLast().epoch() + 1);
         for (long number = firstNumber; number < openNumber; number++) {
             if (!chunkNumbers.contains(number)) {
@@ -110,14 +120,18 @@ public final class HistoryArchive {
 
     /** Copies the chunks that {@code member} has and this archive lacks. */
     public void copyMissingChunks(MemberClient client, MemberAddress member) throws IOException {
-        MemberReply.ChunkNumbers available = client.callMember(
-                member, new MemberRequest.ListHistoryChunks(), MemberReply.ChunkNumbers.class, CALL_TIMEOUT);
-        for (long number : available.numbers()) {
+        for (long number : fetchChunkNumbers(client, member)) {
             if (!chunkNumbers.contains(number)) {
                 MemberRequest request = new MemberRequest.ReadHistoryChunk(number);
                 writeChunk(number, client.callMember(member, request, HistoryChunk.class, CALL_TIMEOUT));
             }
         }
+    }
+
+    public static List<Long> fetchChunkNumbers(MemberClient client, MemberAddress member) throws IOException {
+        return client.callMember(
+                        member, new MemberRequest.ListHistoryChunks(), MemberReply.ChunkNumbers.class, CALL_TIMEOUT)
+                .numbers();
     }
 
     public List<Long> listChunkNumbers() {

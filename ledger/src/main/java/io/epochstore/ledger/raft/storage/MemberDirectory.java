@@ -16,9 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's data directory, locked against other processes while it is open. */
 public final class MemberDirectory implements Closeable {
+    private record RecoveryRecord(int markedNodeCount) {}
+
     /** Its version covers the layout of the whole directory. */
     private static final RecordFile<MemberIdentity> IDENTITY_FORMAT =
             new RecordFile<>("ledger identity file", 0x45534c49, MemberIdentity.class);
+
+    private static final RecordFile<RecoveryRecord> RECOVERY_FORMAT =
+            new RecordFile<>("ledger recovery file", 0x45534c52, RecoveryRecord.class);
 
     private static final String LOCK_FILE = "lock";
     private static final Set<String> IGNORED_FILES = Set.of(LOCK_FILE, RecordFile.TEMPORARY_FILE, "lost+found");
@@ -88,6 +93,17 @@ public final class MemberDirectory implements Closeable {
         return identity;
     }
 
+    /** Returns how many storage nodes stored the mark of the recovery that created this directory, or 0 if none did. */
+    public int readMarkedNodeCount() throws IOException {
+        return Files.exists(getRecoveryFile())
+                ? RECOVERY_FORMAT.readRecord(getRecoveryFile()).markedNodeCount()
+                : 0;
+    }
+
+    public void writeMarkedNodeCount(int nodeCount) throws IOException {
+        RECOVERY_FORMAT.writeRecord(getRecoveryFile(), new RecoveryRecord(nodeCount), 0);
+    }
+
     public Path getRaftDirectory() {
         return path.resolve("raft");
     }
@@ -99,6 +115,10 @@ public final class MemberDirectory implements Closeable {
     @Override
     public void close() throws IOException {
         lockChannel.close();
+    }
+
+    private Path getRecoveryFile() {
+        return path.resolve("recovery");
     }
 
     private Path getIdentityFile() {

@@ -78,8 +78,8 @@ class DiskFormatTest {
         DiskFormatArchive.extractArchive(version, directory);
         try (var member = MemberDirectory.open(directory.resolve(MEMBER_NAME));
                 var log = new OfflineLog(member, member.findIdentity(), new MemberClient(loop, NO_NETWORK))) {
-            snapshotEpoch = log.replayLog(0).getEpoch();
-            state = log.replayLog(Long.MAX_VALUE);
+            snapshotEpoch = log.getTail().replayLog(0).getEpoch();
+            state = log.getTail().replayLog(Long.MAX_VALUE);
         }
     }
 

@@ -1,0 +1,56 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.storage.HistoryArchive;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the history that a snapshot skipped from the other members. Thread-safe; its methods block. */
+final class HistoryCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+    private final RatisReplica replica;
+    private final MemberClient client;
+    private final HistoryArchive archive;
+
+    HistoryCopier(RatisReplica replica, MemberClient client, HistoryArchive archive) {
+        this.replica = replica;
+        this.client = client;
+        this.archive = archive;
+    }
+
+    /** Completes the archive now, and after every snapshot from a leader. Never returns. */
+    void maintainArchive() throws InterruptedException {
+        while (true) {
+            completeArchive();
+            Thread.sleep(isArchiveComplete() ? POLL_INTERVAL : RETRY_INTERVAL);
+        }
+    }
+
+    /** Returns false if chunks are still missing, and a member that may have them does not answer. */
+    boolean completeArchive() {
+        boolean haveAllAnswered = true;
+        for (Voter voter : replica.getVoterSet().listAllVoters()) {
+            if (isArchiveComplete()) {
+                return true;
+            }
+            try {
+                archive.copyMissingChunks(client, voter.address());
+            } catch (IOException e) {
+                LOG.debug("cannot copy the history archive: {}", e.getMessage());
+                haveAllAnswered = false;
+            }
+        }
+        return haveAllAnswered || isArchiveComplete();
+    }
+
+    private boolean isArchiveComplete() {
+        return archive.isComplete(replica.getApplied().state().recentHistory());
+    }
+}
