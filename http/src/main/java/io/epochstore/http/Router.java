@@ -21,9 +21,9 @@ public final class Router {
     private BiConsumer<HttpExchange, HttpResponseStatus> responseListener = (exchange, status) -> {};
     private TrafficListener trafficListener = (_, _, _) -> {};
 
-    /** Adds a route whose handler runs once the request body, of up to {@link #DEFAULT_MAX_BODY_BYTES}, is in memory. */
+    /** Adds a route whose handler runs once the request body, of up to {@link #DEFAULT_MAX_BODY_BYTES}, is in memory. A GET has none. */
     public Router addRoute(HttpMethod method, String pattern, AccessPolicy policy, HttpHandler handler) {
-        return addRoute(method, pattern, policy, DEFAULT_MAX_BODY_BYTES, handler);
+        return addRoute(method, pattern, policy, method.equals(HttpMethod.GET) ? 0 : DEFAULT_MAX_BODY_BYTES, handler);
     }
 
     public Router addRoute(

@@ -184,6 +184,102 @@ class HttpAdmissionTest {
     }
 
     @Test
+    void refusesMoreThan100HeaderOrTrailerLines() throws IOException {
+        startServer(10);
+        RawConnection connection = connect();
+        for (int lineCount : List.of(100, 100, 101)) {
+            assertThat(connection
+                            .sendText("GET /small HTTP/1.1\n" + "a:\n".repeat(lineCount) + "\n")
+                            .readReply()
+                            .status())
+                    .isEqualTo(lineCount == 100 ? 200 : 431);
+        }
+        assertThat(connect()
+                        .sendText(
+                                "POST /length HTTP/1.1\nTransfer-Encoding: chunked\n\n0\n" + "a:\n".repeat(101) + "\n")
+                        .readReply()
+                        .status())
+                .isEqualTo(431);
+    }
+
+    @Test
+    void closesTheOldestOfTooManyIncompleteHeads() throws IOException {
+        budget = new MemoryBudget(4 << 20);
+        startServer(2000);
+        for (int index = 0; index < 1600; index++) {
+            connect().sendText("GET /small HTTP/1.1\n" + ("a:" + "x".repeat(75) + "\n").repeat(99));
+        }
+
+        assertThat(connections.getFirst().readUntilClosed()).isEmpty();
+        assertThat(connections.getLast().sendText("\n").readReply().status()).isEqualTo(200);
+    }
+
+    @Test
+    void holdsNoBodyOfAGet() throws IOException {
+        startServer(10);
+
+        assertThat(connect()
+                        .sendText("GET /small HTTP/1.1\nContent-Length: 1\n\nx")
+                        .readReply()
+                        .status())
+                .isEqualTo(413);
+    }
+
+    @Test
+    void refusesWaitingBodiesBeyondTheBudget() throws Exception {
+        startServer(100);
+        for (int index = 0; index < 40; index++) {
+            connect().sendText("POST /unread HTTP/1.1\nContent-Length: 32768\n\n");
+        }
+        while (heldExchanges.size() < connections.size()) {
+            Thread.sleep(10);
+        }
+        for (RawConnection connection : connections) {
+            connection.sendText("x".repeat(32768)).shutDownOutput();
+        }
+
+        while (CompletableFuture.supplyAsync(
+                                () -> heldExchanges.stream()
+                                        .filter(HttpExchange::isComplete)
+                                        .count(),
+                                requestLoop)
+                        .get()
+                < 30) {
+            Thread.sleep(10);
+        }
+        assertThat(CompletableFuture.supplyAsync(budget::getUsedBytes, requestLoop)
+                        .get())
+                .isLessThan(MEMORY_BYTES);
+    }
+
+    @Test
+    void disconnectsStalledBodiesThatFillTheirPool() throws Exception {
+        startServer(100);
+        RawConnection stalled = connect();
+        stalled.sendText("POST /length HTTP/1.1\nContent-Length: 4097\n\n" + "x".repeat(4096));
+        assertThat(getPath(connect(), "/small").status()).isEqualTo(200);
+        for (int index = 0; index < 45; index++) {
+            connect().sendText("POST /length HTTP/1.1\nContent-Length: 4097\n\n" + "x".repeat(4096));
+        }
+
+        assertThat(stalled.readReply().status()).isEqualTo(408);
+    }
+
+    @Test
+    void sendsALargeResponseAfterAHalfClose() throws Exception {
+        budget = new MemoryBudget(256 << 20);
+        startServer(10);
+        RawConnection connection = connect().sendText("GET /hold HTTP/1.1\n\n").shutDownOutput();
+        HttpExchange exchange = heldExchanges.take();
+        assertThat(getPath(connect(), "/small").status()).isEqualTo(200);
+
+        exchange.sendBytes(OK, "text/plain", new byte[32 << 20]);
+
+        assertThat(getPath(connect(), "/small").status()).isEqualTo(200);
+        assertThat(connection.readReply().body().length()).isEqualTo(32 << 20);
+    }
+
+    @Test
     void validatesRequestTimeout() throws IOException {
         startServer(10);
         RawConnection connection = connect();
@@ -239,7 +335,8 @@ class HttpAdmissionTest {
                         AccessPolicy.PUBLIC,
                         exchange -> exchange.sendJson(OK, getLoopName() + " " + exchange.getBody().length))
                 .addRoute(GET, "/hold", AccessPolicy.PUBLIC, heldExchanges::add)
-                .addRoute(POST, "/hold", AccessPolicy.PUBLIC, heldExchanges::add);
+                .addRoute(POST, "/hold", AccessPolicy.PUBLIC, heldExchanges::add)
+                .addStreamingRoute(POST, "/unread", AccessPolicy.PUBLIC, heldExchanges::add);
     }
 
     private String getLoopName() {

@@ -94,6 +94,9 @@ class FrameFormatTest {
                     .findFirst()
                     .orElseThrow();
             assertFailure(refused.readStatus().failure(), ErrorCode.UNREACHABLE, "unparsed");
+            assertThat(connections.indexOf(refused))
+                    .as("index of a refused connection")
+                    .isLessThan(512);
         } finally {
             for (RawConnection connection : connections) {
                 connection.close();

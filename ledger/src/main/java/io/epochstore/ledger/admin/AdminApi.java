@@ -9,6 +9,7 @@ import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpHandler;
+import io.epochstore.http.Json;
 import io.epochstore.http.ResourceHandler;
 import io.epochstore.http.Router;
 import io.epochstore.ledger.raft.RaftMember;
@@ -34,6 +35,10 @@ public final class AdminApi implements AutoCloseable {
         void handleExchange(HttpExchange exchange) throws IOException, InterruptedException;
     }
 
+    private interface ReadHandler {
+        void sendResponse(HttpExchange exchange, Freshness freshness) throws IOException, InterruptedException;
+    }
+
     private interface Query<T> {
         T createResponse(HttpExchange exchange) throws IOException;
     }
@@ -48,7 +53,12 @@ public final class AdminApi implements AutoCloseable {
     private final AccessPolicy readPolicy;
     private final AccessPolicy changePolicy;
     private final Router router = new Router();
+    private final ReadResponder responder = new ReadResponder();
     private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
+
+    /** Separate, since a read holds its permit until its client has taken a large response. */
+    private final Semaphore changePermits = new Semaphore(MAX_REQUEST_COUNT);
+
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public AdminApi(AdminContext context, Authorizer authorizer) {
@@ -61,7 +71,10 @@ public final class AdminApi implements AutoCloseable {
         addQuery(AdminRoute.CLUSTER, queries::describeCluster);
         addQuery(AdminRoute.NODES, queries::listNodes);
         addQuery(AdminRoute.DIAGNOSTICS, queries::describeDiagnostics);
-        addQuery(AdminRoute.HISTORY, queries::listHistory);
+        addRead(
+                AdminRoute.HISTORY,
+                (exchange, freshness) ->
+                        responder.sendHistory(exchange, queries.parseHistoryQuery(exchange), freshness));
         addQuery(AdminRoute.OPERATIONS, queries::listOperations);
         addQuery(AdminRoute.OPERATION, queries::describeOperation);
         addQuery(AdminRoute.MAINTENANCE_BATCH, queries::selectMaintenanceBatch);
@@ -113,14 +126,22 @@ public final class AdminApi implements AutoCloseable {
     }
 
     private <T extends Record> void addQuery(AdminRoute<T> route, Query<T> query) {
+        addRead(route, (exchange, freshness) -> {
+            T value = query.createResponse(exchange);
+            responder.sendContent(
+                    exchange,
+                    HttpHeaderValues.APPLICATION_JSON,
+                    () -> Json.MAPPER.writeValueAsBytes(AdminJson.createDocument(value, freshness)));
+        });
+    }
+
+    private void addRead(AdminRoute<?> route, ReadHandler handler) {
         addBlockingRoute(HttpMethod.GET, route.path(), readPolicy, exchange -> {
             RaftMember member = context.member();
             boolean isFresh =
                     member.hasSeenLeaderWithin(FRESHNESS_TIMEOUT) && member.awaitFreshState(FRESHNESS_TIMEOUT);
             try {
-                exchange.sendJson(
-                        HttpResponseStatus.OK,
-                        AdminJson.createDocument(query.createResponse(exchange), new Freshness(!isFresh)));
+                handler.sendResponse(exchange, new Freshness(!isFresh));
             } catch (HttpException e) {
                 // Stale state cannot show that something does not exist.
                 throw isFresh || e.getCode().equals(RejectionCode.INVALID_REQUEST.name())
@@ -143,7 +164,11 @@ public final class AdminApi implements AutoCloseable {
     }
 
     private void addBlockingRoute(HttpMethod method, String pattern, AccessPolicy policy, BlockingHandler handler) {
-        router.addRoute(method, pattern, policy, offloadHandler(handler, requestPermits));
+        if (method.equals(HttpMethod.GET)) {
+            router.addRoute(method, pattern, policy, offloadHandler(handler, requestPermits));
+        } else {
+            router.addRoute(method, pattern, policy, offloadHandler(handler, changePermits));
+        }
     }
 
     /** Runs {@code handler} on a virtual thread, which holds one of {@code permits}. */
@@ -177,9 +202,8 @@ public final class AdminApi implements AutoCloseable {
                     "this member cannot reach a majority; recover from its data directory instead");
         }
         LedgerState state = context.readState();
-        exchange.setHeader("Epochstore-Epoch", state.getEpoch())
-                .sendBytes(
-                        HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, StateFile.encodeState(state));
+        exchange.setHeader("Epochstore-Epoch", state.getEpoch());
+        responder.sendContent(exchange, HttpHeaderValues.APPLICATION_OCTET_STREAM, () -> StateFile.encodeState(state));
     }
 
     private static void sendRole(HttpExchange exchange, Authorizer authorizer) {

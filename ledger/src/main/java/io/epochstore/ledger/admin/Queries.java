@@ -4,7 +4,6 @@ import io.epochstore.admin.api.BlobLocation;
 import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.api.Diagnostics;
 import io.epochstore.admin.api.HealthCheck;
-import io.epochstore.admin.api.History;
 import io.epochstore.admin.api.HistoryEntry;
 import io.epochstore.admin.api.LedgerStatus;
 import io.epochstore.admin.api.NodeList;
@@ -25,6 +24,7 @@ import io.epochstore.http.HttpExchange;
 import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.coordinator.LedgerAdmin;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.RejectionCode;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,10 +93,15 @@ final class Queries {
         return AdminErrors.unwrapResult(result);
     }
 
-    History listHistory(HttpExchange exchange) throws IOException {
+    ReadResponder.HistoryQuery parseHistoryQuery(HttpExchange exchange) throws IOException {
         long afterEpoch = parseBoundedParameter(exchange, "after_epoch", 0, 0, Long.MAX_VALUE - 1);
         int limit = (int) parseBoundedParameter(exchange, "limit", DEFAULT_HISTORY_LIMIT, 1, MAX_HISTORY_LIMIT);
-        List<HistoryEntry> entries = context.member().listHistory(context.readState(), afterEpoch, limit).stream()
+        LedgerState state = context.readState();
+        return new ReadResponder.HistoryQuery((epoch, count) -> listHistory(state, epoch, count), afterEpoch, limit);
+    }
+
+    private List<HistoryEntry> listHistory(LedgerState state, long afterEpoch, int limit) throws IOException {
+        return context.member().listHistory(state, afterEpoch, limit).stream()
                 .map(entry -> new HistoryEntry(
                         entry.epoch(),
                         Instant.ofEpochMilli(entry.timeMillis()).toString(),
@@ -105,7 +110,6 @@ final class Queries {
                         entry.operator(),
                         entry.reason()))
                 .toList();
-        return new History(entries);
     }
 
     SettingList describeSettings(HttpExchange exchange) throws IOException {

@@ -37,7 +37,7 @@ public final class CacheServices {
     /** Returns the routes, whose handlers must run on {@code loop}. All loops of a node share {@code writes}. */
     public static List<GrpcRoute<?, ?>> createRoutes(
             EventLoop loop, BlobService service, ActionCache actionCache, WriteRegistry writes) {
-        ZstdLibrary.tryLoadLibrary();
+        ZstdLibrary.tryLoadLibrary(loop);
         var batches = new BatchHandler(service);
         var actions = new ActionCacheHandler(actionCache);
         return List.of(
@@ -46,7 +46,7 @@ public final class CacheServices {
                 createForSingleRequest(
                         CacheMethods.GET_CAPABILITIES,
                         Role.READ,
-                        (_, call) -> call.sendResponse(describeCapabilities())),
+                        (_, call) -> call.sendResponse(describeCapabilities(loop))),
                 createForSingleRequest(CacheMethods.FIND_MISSING_BLOBS, Role.READ, batches::findMissingBlobs),
                 createForSingleRequest(CacheMethods.BATCH_READ_BLOBS, Role.READ, batches::readBlobs),
                 createForSingleRequest(CacheMethods.BATCH_UPDATE_BLOBS, Role.WRITE, batches::updateBlobs),
@@ -55,7 +55,9 @@ public final class CacheServices {
                         Role.READ,
                         (request, call) -> new TreeTraversal(service, request, call).readNextPage()),
                 createForSingleRequest(
-                        CacheMethods.READ, Role.READ, (request, call) -> ReadCall.startRead(service, request, call)),
+                        CacheMethods.READ,
+                        Role.READ,
+                        (request, call) -> ReadCall.startRead(loop, service, request, call)),
                 new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, call -> new WriteCall(loop, service, writes, call)),
                 createForSingleRequest(
                         CacheMethods.QUERY_WRITE_STATUS,
@@ -63,9 +65,9 @@ public final class CacheServices {
                         (request, call) -> WriteCall.queryStatus(service, writes, request, call)));
     }
 
-    private static ServerCapabilities describeCapabilities() {
+    private static ServerCapabilities describeCapabilities(EventLoop loop) {
         ServerCapabilities.Builder capabilities = CAPABILITIES.toBuilder();
-        if (ZstdLibrary.tryLoadLibrary()) {
+        if (ZstdLibrary.tryLoadLibrary(loop)) {
             capabilities.getCacheCapabilitiesBuilder().addSupportedCompressors(Compressor.ZSTD);
         }
         return capabilities.build();

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Payload;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.grpc.GrpcCall;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ByteRange;
@@ -31,11 +32,11 @@ final class ReadCall implements Download.Listener {
     }
 
     /** Throws {@link StatusRuntimeException} if {@code request} is invalid. */
-    static void startRead(BlobService service, ReadRequest request, GrpcCall<ReadResponse> call) {
+    static void startRead(EventLoop loop, BlobService service, ReadRequest request, GrpcCall<ReadResponse> call) {
         ResourceName name = ResourceName.parseReadName(request.getResourceName());
         ByteRange range = parseRange(request, name);
         if (name.isCompressed()) {
-            ZstdLibrary.requireLibrary();
+            ZstdLibrary.requireLibrary(loop);
         }
         var read = new ReadCall(name, call);
         call.getMeter().recordRequest(name.blob().digest());

@@ -141,7 +141,7 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
             attachWrite(resource, data);
             return;
         }
-        ZstdLibrary.requireLibrary();
+        ZstdLibrary.requireLibrary(loop);
         int windowLog = ZstdDecoder.selectWindowLog(data);
         call.reserveMemory(ZstdDecoder.computeMemoryBytes(windowLog, size), () -> {
             decoder = new ZstdDecoder(windowLog, size);

@@ -1,6 +1,7 @@
 package io.epochstore.node.grpc;
 
 import com.github.luben.zstd.util.Native;
+import io.epochstore.core.runtime.EventLoop;
 import io.grpc.Status;
 import java.io.File;
 import java.util.concurrent.TimeUnit;
@@ -16,27 +17,29 @@ final class ZstdLibrary {
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static volatile boolean isLoaded;
-    private static long nextAttemptNanos = System.nanoTime();
+    private static boolean hasAttempted;
+    private static long nextAttemptNanos;
 
     private ZstdLibrary() {}
 
     /** Returns whether zstd can be used. A failed attempt is repeated, since its cause may have been a shortage. */
-    static boolean tryLoadLibrary() {
-        return isLoaded || loadIfDue();
+    static boolean tryLoadLibrary(EventLoop loop) {
+        return isLoaded || loadIfDue(loop.readNanos());
     }
 
     /** Throws {@link io.grpc.StatusRuntimeException} unless zstd can be used. */
-    static void requireLibrary() {
-        if (!tryLoadLibrary()) {
+    static void requireLibrary(EventLoop loop) {
+        if (!tryLoadLibrary(loop)) {
             throw Status.UNAVAILABLE
                     .withDescription("this node cannot load the zstd library; see its log, or turn off compression")
                     .asRuntimeException();
         }
     }
 
-    private static synchronized boolean loadIfDue() {
-        if (!isLoaded && System.nanoTime() - nextAttemptNanos >= 0) {
-            nextAttemptNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+    private static synchronized boolean loadIfDue(long nowNanos) {
+        if (!isLoaded && (!hasAttempted || nowNanos - nextAttemptNanos >= 0)) {
+            hasAttempted = true;
+            nextAttemptNanos = nowNanos + RETRY_INTERVAL_NANOS;
             String directory = System.getProperty("io.netty.native.workdir");
             try {
                 if (directory == null) {

@@ -21,6 +21,7 @@ import io.epochstore.reapi.proto.WriteRequest;
 import io.epochstore.reapi.proto.WriteResponse;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -88,6 +89,14 @@ final class CacheClient implements AutoCloseable {
 
     <Q, R> TestCall<Q, R> sendRequest(MethodDescriptor<Q, R> method, Q request) {
         return startCall(method).sendMessage(request).endInput();
+    }
+
+    /** Sends a request whose response the client never takes. */
+    <Q, R> void sendUnreadRequest(MethodDescriptor<Q, R> method, Q request) {
+        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
+        call.start(new ClientCall.Listener<>() {}, new Metadata());
+        call.sendMessage(request);
+        call.halfClose();
     }
 
     /** Sends {@code data} from {@code offset} in several messages, and leaves the call open unless {@code isLast}. */
