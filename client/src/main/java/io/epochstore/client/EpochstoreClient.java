@@ -159,9 +159,9 @@ public final class EpochstoreClient implements AutoCloseable {
                 (GetResult result) -> requireFound(digest, result).size());
     }
 
-    /** An existence check by {@link Evidence#INDEX}. */
+    /** An existence check by {@link Evidence#CONTENT}. */
     public ExistenceResult.Checked findMissing(List<Digest> digests) {
-        return findMissing(digests, Evidence.INDEX);
+        return findMissing(digests, Evidence.CONTENT);
     }
 
     /** Returns which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. All others are saved. */
@@ -170,7 +170,7 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     public CompletableFuture<ExistenceResult.Checked> findMissingAsync(List<Digest> digests) {
-        return findMissingAsync(digests, Evidence.INDEX);
+        return findMissingAsync(digests, Evidence.CONTENT);
     }
 
     public CompletableFuture<ExistenceResult.Checked> findMissingAsync(List<Digest> digests, Evidence evidence) {

@@ -170,9 +170,9 @@ public final class ProtocolClient {
         return route.isAvoided(index) ? null : route.getNode(index);
     }
 
-    /** An existence check by {@link Evidence#INDEX}. */
+    /** An existence check by {@link Evidence#CONTENT}. */
     public void findMissing(List<Digest> digests, Consumer<ExistenceResult> callback) {
-        findMissing(digests, Evidence.INDEX, callback);
+        findMissing(digests, Evidence.CONTENT, callback);
     }
 
     /** Checks which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. */

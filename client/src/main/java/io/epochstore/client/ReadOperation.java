@@ -5,6 +5,8 @@ import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TrafficClass;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
@@ -68,6 +70,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             ReadQuery query,
             @Nullable Peer preferredHolder,
             BiConsumer<GetResult, @Nullable Peer> callback) {
+        if (query.digest().equals(Digest.EMPTY_BLOB)) {
+            // Trees, action results and gRPC clients refer to it without an upload.
+            context.loop.execute(() -> callback.accept(new GetResult.Found(0, Payload.EMPTY), null));
+            return;
+        }
         context.router.getHedgePolicy().recordReadStart();
         boolean isHot = (query instanceof ReadQuery.Inline || query instanceof ReadQuery.FirstChunk)
                 && context.recentReads.recordRead(query.digest());

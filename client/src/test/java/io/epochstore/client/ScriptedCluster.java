@@ -190,7 +190,7 @@ final class ScriptedCluster {
     }
 
     ExistenceResult findMissing(List<Digest> digests) {
-        return await(callback -> client.findMissing(digests, callback));
+        return await(callback -> client.findMissing(digests, Evidence.INDEX, callback));
     }
 
     <R> R await(Consumer<Consumer<R>> operation) {

@@ -13,6 +13,8 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
 
     private static final ThreadLocal<MessageDigest> HASHER = ThreadLocal.withInitial(Digest::createHasher);
 
+    public static final Digest EMPTY_BLOB = compute(new byte[0]);
+
     /** Returns a new SHA-256 instance, for content that arrives in chunks. */
     public static MessageDigest createHasher() {
         try {

@@ -6,7 +6,7 @@ import io.epochstore.reapi.proto.SizedDigest;
 /** Converts between {@link Digest} and the API's {@link SizedDigest}. */
 public final class SizedDigests {
     /** The empty blob, which the API defines as present even if it was never uploaded. */
-    public static final Digest EMPTY_DIGEST = Digest.compute(new byte[0]);
+    public static final Digest EMPTY_DIGEST = Digest.EMPTY_BLOB;
 
     private SizedDigests() {}
 

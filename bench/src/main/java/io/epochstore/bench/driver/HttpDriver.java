@@ -100,7 +100,7 @@ public final class HttpDriver implements BlobDriver {
     @Override
     public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
         byte[] json = Json.MAPPER.writeValueAsBytes(
-                Map.of("digests", digests.stream().map(Digest::toString).toList()));
+                Map.of("digests", digests.stream().map(Digest::toString).toList(), "verify", false));
         Call call = new Call(HttpMethod.POST, null, json.length, handler);
         call.requestBody = json;
         submitCall(call);

@@ -5,6 +5,7 @@ import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.ChunkSink;
 import io.epochstore.client.ClientConfig;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
@@ -66,6 +67,7 @@ public final class NativeDriver implements BlobDriver {
     public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
         client.findMissing(
                 digests,
+                Evidence.INDEX,
                 result -> handler.accept(
                         switch (result) {
                             case ExistenceResult.Checked checked ->

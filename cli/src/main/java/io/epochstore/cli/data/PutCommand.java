@@ -61,7 +61,12 @@ public final class PutCommand implements Callable<Integer> {
             description = "Send one copy, which a node forwards. Faster if this machine's link is the limit.")
     boolean forwardsWrites;
 
-    @Option(names = "--verify", description = "Skip a file only after the replicas have read their copies of it.")
+    @Option(
+            names = "--verify",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Skip a file only after the replicas have read their copies of it. This is the default.")
     boolean shouldVerify;
 
     @Override

@@ -35,7 +35,7 @@ public final class TreeClient {
 
     /** The caller closes {@code client}. */
     public TreeClient(EpochstoreClient client) {
-        this(client, Evidence.INDEX, DEFAULT_LARGE_UPLOAD_COUNT, _ -> {});
+        this(client, Evidence.CONTENT, DEFAULT_LARGE_UPLOAD_COUNT, _ -> {});
     }
 
     private TreeClient(
@@ -49,7 +49,7 @@ public final class TreeClient {
         this.progressListener = progressListener;
     }
 
-    /** Returns a client that skips the upload of a small file on this evidence. The default is {@link Evidence#INDEX}. */
+    /** Returns a client that skips the upload of a small file on this evidence. The default is {@link Evidence#CONTENT}. */
     public TreeClient withEvidence(Evidence newEvidence) {
         return new TreeClient(client, newEvidence, largeUploadCount, progressListener);
     }

@@ -148,6 +148,8 @@ public final class Caller {
                     BlobRequest.ReportDownload _,
                     Request.GetMap _,
                     Request.Ping _ -> Role.READ;
+            // It has no content, and is how an existence check verifies a large copy.
+            case BlobRequest.Commit commit when commit.uploadId() == 0 -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
             case BlobRequest.Relay relay -> getRequiredRole(relay.getRequest());
             case SyncRequest _, LedgerRequest _, EntryRequest _, Request.AnnounceMap _ -> Role.PEER;

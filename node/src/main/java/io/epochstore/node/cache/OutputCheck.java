@@ -2,15 +2,14 @@ package io.epochstore.node.cache;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.epochstore.client.Evidence;
-import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.GetResult;
-import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.cache.OutputReferences.Blob;
 import io.epochstore.node.cache.OutputReferences.Listing;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.SavedSizeQuery;
 import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.Directory;
@@ -35,7 +34,7 @@ final class OutputCheck {
     private final BlobService blobs;
     private final MemoryAccount account;
     private final Consumer<Boolean> callback;
-    private final Set<Digest> digests = new LinkedHashSet<>();
+    private final Set<Blob> outputs = new LinkedHashSet<>();
     private final Set<Listing> knownListings = new HashSet<>();
     private final Deque<Listing> unreadListings = new ArrayDeque<>();
     private int pendingReadCount;
@@ -61,7 +60,7 @@ final class OutputCheck {
     private void addReferences(Optional<OutputReferences> references) {
         hasFailed |= references.isEmpty();
         references.ifPresent(found -> {
-            digests.addAll(found.digests());
+            outputs.addAll(found.blobs());
             found.listings().stream().filter(knownListings::add).forEach(unreadListings::add);
         });
         while (!hasFailed && pendingReadCount < MAX_CONCURRENT_READ_COUNT && !unreadListings.isEmpty()) {
@@ -73,7 +72,7 @@ final class OutputCheck {
         if (hasFailed) {
             callback.accept(false);
         } else {
-            checkDigests(List.copyOf(digests));
+            checkOutputs(List.copyOf(outputs));
         }
     }
 
@@ -113,19 +112,22 @@ final class OutputCheck {
         addReferences(references);
     }
 
-    private void checkDigests(List<Digest> uncheckedDigests) {
-        if (uncheckedDigests.isEmpty()) {
+    private void checkOutputs(List<Blob> uncheckedOutputs) {
+        if (uncheckedOutputs.isEmpty()) {
             callback.accept(true);
             return;
         }
-        int batchSize = Math.min(uncheckedDigests.size(), Limits.MAX_BATCH_DIGESTS);
-        blobs.findMissing(uncheckedDigests.subList(0, batchSize), Evidence.INDEX, result -> {
-            if (result instanceof ExistenceResult.Checked checked
-                    && checked.missing().isEmpty()) {
-                checkDigests(uncheckedDigests.subList(batchSize, uncheckedDigests.size()));
-            } else {
-                callback.accept(false);
-            }
-        });
+        List<Blob> batch = uncheckedOutputs.subList(0, Math.min(uncheckedOutputs.size(), Limits.MAX_BATCH_DIGESTS));
+        SavedSizeQuery.findSavedSizes(
+                blobs,
+                batch.stream().map(Blob::digest).toList(),
+                savedSizes -> {
+                    if (batch.stream().allMatch(blob -> savedSizes.getOrDefault(blob.digest(), -1L) == blob.size())) {
+                        checkOutputs(uncheckedOutputs.subList(batch.size(), uncheckedOutputs.size()));
+                    } else {
+                        callback.accept(false);
+                    }
+                },
+                _ -> callback.accept(false));
     }
 }

@@ -21,9 +21,11 @@ import java.util.stream.Stream;
  * The blobs to which one message refers directly. The empty blob is omitted, since the Remote Execution API defines it as present.
  * Each factory returns nothing if the message or one of its digests is malformed.
  *
- * @param digests includes those of {@code listings}
+ * @param blobs includes those of {@code listings}
  */
-record OutputReferences(List<Digest> digests, List<Listing> listings) {
+record OutputReferences(List<Blob> blobs, List<Listing> listings) {
+    record Blob(Digest digest, long size) {}
+
     /** A blob that refers to further blobs: a {@link Tree}, or else a {@link Directory}. */
     record Listing(Digest digest, long size, boolean isTree) {}
 
@@ -95,12 +97,13 @@ record OutputReferences(List<Digest> digests, List<Listing> listings) {
 
     private void addListing(SizedDigest message, boolean isTree) {
         if (addBlob(message)) {
-            listings.add(new Listing(digests.getLast(), message.getSizeBytes(), isTree));
+            listings.add(new Listing(blobs.getLast().digest(), message.getSizeBytes(), isTree));
         }
     }
 
     private boolean addBlob(SizedDigest message) {
         Digest digest = SizedDigests.parseDigest(message);
-        return !digest.equals(SizedDigests.EMPTY_DIGEST) && digests.add(digest);
+        boolean isEmptyBlob = digest.equals(SizedDigests.EMPTY_DIGEST) && message.getSizeBytes() == 0;
+        return !isEmptyBlob && blobs.add(new Blob(digest, message.getSizeBytes()));
     }
 }

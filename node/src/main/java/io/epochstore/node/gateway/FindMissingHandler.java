@@ -12,6 +12,7 @@ import io.epochstore.http.HttpHandler;
 import io.epochstore.node.service.BlobService;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/find-missing}. A full batch has 7 MB of JSON, so it is parsed and formatted off the loop. */
@@ -30,7 +31,8 @@ final class FindMissingHandler implements HttpHandler {
         }
     }
 
-    record FindMissingRequest(@Nullable List<DigestText> digests, boolean verify) {}
+    record FindMissingRequest(
+            @Nullable List<DigestText> digests, @Nullable Boolean verify) {}
 
     record FindMissingResponse(List<String> missing, List<String> undecided) {}
 
@@ -73,7 +75,9 @@ final class FindMissingHandler implements HttpHandler {
 
     private static Batch parseBatch(HttpExchange exchange) {
         FindMissingRequest request = exchange.parseJsonBody(FindMissingRequest.class);
-        return new Batch(extractDigests(request), request.verify() ? Evidence.CONTENT : Evidence.INDEX);
+        return new Batch(
+                extractDigests(request),
+                Objects.requireNonNullElse(request.verify(), true) ? Evidence.CONTENT : Evidence.INDEX);
     }
 
     private static List<Digest> extractDigests(FindMissingRequest request) {

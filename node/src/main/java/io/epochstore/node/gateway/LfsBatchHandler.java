@@ -1,8 +1,6 @@
 package io.epochstore.node.gateway;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.epochstore.client.Evidence;
-import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
@@ -14,14 +12,14 @@ import io.epochstore.http.HttpExchange;
 import io.epochstore.http.HttpHandler;
 import io.epochstore.http.Json;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.SavedSizeQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -129,14 +127,19 @@ record LfsBatchHandler(
     /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */
     private void planUploads(Batch batch, List<Digest> digests) {
         Runnable release = batch.exchange().retainResources();
-        service.findMissing(digests, Evidence.CONTENT, result -> {
+        Consumer<Map<Digest, Long>> onResult = savedSizes -> {
             release.run();
-            Set<Digest> missing =
-                    new HashSet<>(result instanceof ExistenceResult.Checked checked ? checked.missing() : digests);
-            batch.sendResponse(pointer -> missing.contains(pointer.getDigest())
-                    ? batch.createAction(pointer, "upload")
-                    : new ObjectResponse(pointer.oid(), pointer.size(), true, null, null));
-        });
+            batch.sendResponse(pointer -> {
+                Long savedSize = savedSizes.get(pointer.getDigest());
+                if (savedSize == null) {
+                    return batch.createAction(pointer, "upload");
+                }
+                return savedSize == pointer.size()
+                        ? new ObjectResponse(pointer.oid(), pointer.size(), true, null, null)
+                        : createSizeError(pointer, savedSize);
+            });
+        };
+        SavedSizeQuery.findSavedSizes(service, digests, onResult, _ -> onResult.accept(Map.of()));
     }
 
     /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */
@@ -147,9 +150,7 @@ record LfsBatchHandler(
             batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
                 case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
                 case GetResult.Found found
-                when found.size() != pointer.size() ->
-                    createError(
-                            pointer, 422, "the blob has %d bytes, expected %d".formatted(found.size(), pointer.size()));
+                when found.size() != pointer.size() -> createSizeError(pointer, found.size());
                 case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
             });
         });
@@ -180,6 +181,10 @@ record LfsBatchHandler(
 
     private static HttpException createUnprocessable(String message) {
         return new HttpException(HttpResponseStatus.UNPROCESSABLE_ENTITY, ErrorCode.INVALID_REQUEST.name(), message);
+    }
+
+    private static ObjectResponse createSizeError(Pointer pointer, long savedSize) {
+        return createError(pointer, 422, "the blob has %d bytes, expected %d".formatted(savedSize, pointer.size()));
     }
 
     private static ObjectResponse createError(Pointer pointer, int code, String message) {

@@ -1,18 +1,14 @@
 package io.epochstore.node.grpc;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.epochstore.client.Evidence;
-import io.epochstore.client.ExistenceResult;
-import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
-import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.grpc.CallMeter;
 import io.epochstore.grpc.GrpcCall;
 import io.epochstore.grpc.GrpcLimits;
 import io.epochstore.node.service.BlobService;
-import io.epochstore.reapi.SizedDigests;
+import io.epochstore.node.service.SavedSizeQuery;
 import io.epochstore.reapi.proto.BatchReadBlobsRequest;
 import io.epochstore.reapi.proto.BatchReadBlobsResponse;
 import io.epochstore.reapi.proto.BatchUpdateBlobsRequest;
@@ -23,9 +19,7 @@ import io.epochstore.reapi.proto.FindMissingBlobsResponse;
 import io.epochstore.reapi.proto.SizedDigest;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -42,27 +36,27 @@ record BatchHandler(BlobService service) {
     /** An undecided blob is reported as missing, so that the client uploads it. Every other one is saved. */
     void findMissingBlobs(FindMissingBlobsRequest request, GrpcCall<FindMissingBlobsResponse> call) {
         ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
-        List<Digest> digests = request.getBlobDigestsList().stream()
-                .map(message -> BlobId.parse(message).digest())
-                .toList();
-        List<Digest> uncertainDigests = digests.stream()
-                .filter(digest -> !digest.equals(SizedDigests.EMPTY_DIGEST))
-                .toList();
+        List<BlobId> blobs =
+                request.getBlobDigestsList().stream().map(BlobId::parse).toList();
         Runnable releaseMemory = call.retainMemory();
-        service.findMissing(uncertainDigests, Evidence.INDEX, result -> {
-            switch (result) {
-                case ExistenceResult.Checked checked -> {
-                    Set<Digest> missingDigests = new HashSet<>(checked.missing());
+        SavedSizeQuery.findSavedSizes(
+                service,
+                blobs.stream()
+                        .filter(blob -> !blob.isEmptyBlob())
+                        .map(BlobId::digest)
+                        .toList(),
+                savedSizes -> {
                     var response = FindMissingBlobsResponse.newBuilder();
-                    IntStream.range(0, digests.size())
-                            .filter(index -> missingDigests.contains(digests.get(index)))
+                    IntStream.range(0, blobs.size())
+                            .filter(index -> !blobs.get(index).isPresent(savedSizes))
                             .forEach(index -> response.addMissingBlobDigests(request.getBlobDigests(index)));
                     call.sendResponse(response.build());
-                }
-                case Failed failure -> call.sendStatus(ApiStatuses.convertFailure(failure));
-            }
-            releaseMemory.run();
-        });
+                    releaseMemory.run();
+                },
+                failure -> {
+                    call.sendStatus(ApiStatuses.convertFailure(failure));
+                    releaseMemory.run();
+                });
     }
 
     void updateBlobs(BatchUpdateBlobsRequest request, GrpcCall<BatchUpdateBlobsResponse> call) {

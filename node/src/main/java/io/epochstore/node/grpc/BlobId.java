@@ -1,16 +1,16 @@
 package io.epochstore.node.grpc;
 
-import io.epochstore.client.Evidence;
-import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.SavedSizeQuery;
 import io.epochstore.node.service.UploadRequest;
 import io.epochstore.reapi.SizedDigests;
 import io.epochstore.reapi.proto.SizedDigest;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A blob as a client names it. The size is the client's claim. */
@@ -42,17 +42,15 @@ record BlobId(Digest digest, long size) {
 
     /** Reports whether the blob is proven to be saved with this size, by verified copies as before any skipped upload. */
     void checkSaved(BlobService service, Consumer<Boolean> callback) {
-        service.findMissing(List.of(digest), Evidence.CONTENT, result -> {
-            if (result instanceof ExistenceResult.Checked checked
-                    && checked.missing().isEmpty()) {
-                service.readSize(
-                        digest,
-                        sizeResult -> callback.accept(
-                                ApiStatuses.convertReadResult(this, sizeResult).isOk()));
-            } else {
-                callback.accept(false);
-            }
-        });
+        SavedSizeQuery.findSavedSizes(
+                service,
+                List.of(digest),
+                savedSizes -> callback.accept(isPresent(savedSizes)),
+                _ -> callback.accept(false));
+    }
+
+    boolean isPresent(Map<Digest, Long> savedSizes) {
+        return size == (isEmptyBlob() ? 0 : savedSizes.getOrDefault(digest, -1L));
     }
 
     UploadRequest createUploadRequest() {

@@ -146,6 +146,26 @@ class CacheApiTest {
         writer.putValue(path, result);
 
         reader.assertHit(path, result);
+        reader.assertHit("/cas/" + SizedDigests.EMPTY_DIGEST, new byte[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void missesActionWhoseOutputHasAnotherSize(int size) {
+        SizedDigest output = saveBlob(createContent(100));
+        SizedDigest wrongOutput = (size == 0 ? describeBlob(new byte[0]) : output)
+                .toBuilder().setSizeBytes(size + 1).build();
+        String path = createActionPath();
+
+        writer.putValue(
+                path,
+                ActionResult.newBuilder()
+                        .setStdoutDigest(output)
+                        .setStderrDigest(wrongOutput)
+                        .build()
+                        .toByteArray());
+
+        reader.assertMiss(path);
     }
 
     @ParameterizedTest

@@ -8,6 +8,9 @@ import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.SavedBlob;
 import io.epochstore.bench.blob.BlobContent;
 import io.epochstore.common.Polling;
+import io.epochstore.core.Digest;
+import io.epochstore.reapi.SizedDigests;
+import io.epochstore.reapi.proto.ActionResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +70,36 @@ class CorruptDuplicateTest {
         assertThat(result.path("missing").valueStream().map(JsonNode::asString)).containsExactly(corruptDigest);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 3_000_000})
+    void existenceChecksVerifyByDefault(int size) throws IOException {
+        String httpDigest = saveAndCorruptBlob(size, 3).digest().toString();
+        Digest javaDigest = saveAndCorruptBlob(size, 3).digest();
+
+        JsonNode result = parseJson(gateway.postJson("/v1/find-missing", Map.of("digests", List.of(httpDigest))));
+
+        assertThat(result.path("missing").valueStream().map(JsonNode::asString)).containsExactly(httpDigest);
+        assertThat(FIXTURE.createClient(builder -> builder)
+                        .findMissing(List.of(javaDigest))
+                        .missing())
+                .containsExactly(javaDigest);
+    }
+
+    @Test
+    void actionResultWithACorruptOutputIsAMiss() throws IOException {
+        Digest output = saveAndCorruptBlob(1000, 3).digest();
+        var cache = new CacheClient(gateway);
+
+        cache.putValue(
+                "/ac/" + output,
+                ActionResult.newBuilder()
+                        .setStdoutDigest(SizedDigests.createMessage(output, 1000))
+                        .build()
+                        .toByteArray());
+
+        cache.assertMiss("/ac/" + output);
+    }
+
     @Test
     void lfsBatchAsksForTheUpload() throws IOException {
         Map<String, Object> pointer =
@@ -78,15 +111,16 @@ class CorruptDuplicateTest {
         assertThat(result.at("/objects/0/actions").has("upload")).isTrue();
     }
 
-    @Test
-    void putWithVerifyUploadsSmallFilesAgain() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"--verify", "--tree", "--"})
+    void putUploadsSmallFilesAgain(String option) throws IOException {
         List<SavedBlob> blobs = List.of(saveAndCorruptBlob(1000, 2), saveAndCorruptBlob(1000, 3));
-        Path directory = Files.createDirectory(FIXTURE.getScratchDirectory().resolve("files"));
+        Path directory = Files.createDirectory(FIXTURE.getScratchDirectory().resolve("files" + option));
         for (SavedBlob blob : blobs) {
             Files.write(directory.resolve(blob.digest().toString()), blob.generateBytes());
         }
 
-        FIXTURE.runCli("put", "--verify", directory).assertSuccess();
+        FIXTURE.runCli("put", option, directory).assertSuccess();
 
         assertThat(blobs).allMatch(blob -> countIntactCopies(blob) >= 2);
     }

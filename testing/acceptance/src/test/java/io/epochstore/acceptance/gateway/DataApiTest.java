@@ -51,7 +51,13 @@ class DataApiTest {
     void storesAndReturnsBlob(int size) {
         byte[] content = createContent(size);
         String path = "/cas/" + Digest.compute(content).toString().toUpperCase(Locale.ROOT);
-        assertError(reader.getPath(path), 404, "NOT_FOUND");
+        if (size == 0) {
+            assertThat(reader.getPath(path).statusCode())
+                    .as("the empty blob needs no upload")
+                    .isEqualTo(200);
+        } else {
+            assertError(reader.getPath(path), 404, "NOT_FOUND");
+        }
 
         assertThat(writer.sendRequest(writer.createPut(content)).statusCode()).isEqualTo(201);
 
@@ -247,6 +253,7 @@ class DataApiTest {
                 "{\"digests\": [null]}",
                 "{\"digests\": [\"abc\"]}",
                 "{\"digests\": [1]}",
+                "{\"digests\": [], \"digests\": []}",
                 "{\"digest\": []}"
             })
     void refusesMalformedBatch(String body) {

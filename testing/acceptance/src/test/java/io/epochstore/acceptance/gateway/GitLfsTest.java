@@ -102,6 +102,7 @@ class GitLfsTest {
         assertThat(upload.at("/objects/1/actions/upload/href").asString())
                 .isEqualTo(gateway.getUrl() + "cas/" + absentOid);
         assertThat(upload.at("/objects/2/error/code").asInt()).isEqualTo(422);
+        assertThat(upload.at("/objects/3/error/code").asInt()).isEqualTo(422);
 
         JsonNode download =
                 parseJson(gateway.postJson(BATCH_PATH, Map.of("operation", "download", "objects", objects)));

@@ -323,6 +323,16 @@ class CacheServicesTest {
     }
 
     @Test
+    void reportsSavedHashWithAnotherSizeAsMissing() {
+        SizedDigest saved = client.saveBlob(createContent(2000));
+        SizedDigest shorter = saved.toBuilder().setSizeBytes(1999).build();
+        SizedDigest longerEmpty =
+                computeDigest(ByteString.EMPTY).toBuilder().setSizeBytes(1).build();
+
+        assertThat(client.findMissing(List.of(shorter, saved, longerEmpty))).containsExactly(shorter, longerEmpty);
+    }
+
+    @Test
     void hasEmptyBlobWithoutUpload() {
         SizedDigest digest = computeDigest(ByteString.EMPTY);
 

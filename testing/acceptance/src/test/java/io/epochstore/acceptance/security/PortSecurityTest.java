@@ -189,6 +189,8 @@ class PortSecurityTest {
         checkRequest(node, new BlobRequest.ReadInline(1, DIGEST), Role.READ);
         checkRequest(node, new Request.GetMap(0, 0), Role.READ);
         checkRequest(node, new BlobRequest.Put(1, DIGEST, CONTENT), Role.WRITE);
+        checkRequest(node, new BlobRequest.Commit(1, DIGEST, 0), Role.READ);
+        checkRequest(node, new BlobRequest.Commit(1, DIGEST, 1), Role.WRITE);
         int nodeId = cluster.getAdminClient().findNode("node-1").orElseThrow().id();
         checkRequest(node, new BlobRequest.Relay(nodeId, node, 1000, new BlobRequest.ReadInline(1, DIGEST)), Role.READ);
         checkRequest(
