@@ -192,6 +192,7 @@ public final class StorageNode implements RequestHandler {
             case SyncRequest syncRequest -> sync.handleRequest(syncRequest, responder);
             case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
             case Request.Ping _ -> responder.accept(controlHandler.answerPing());
+            case Request.PaddedPing _ -> responder.accept(controlHandler.answerPaddedPing());
             case Request.PingPeer ping -> controlHandler.pingPeer(ping.nodeId(), responder);
             case Request.GetInventory _ ->
                 responder.accept(controlHandler.createInventory(config.version(), lease.hasLease()));

@@ -28,6 +28,7 @@ public enum RequestClass {
                 Request.AnnounceMap.class,
                 Request.Ping.class,
                 Request.PingPeer.class,
+                Request.PaddedPing.class,
                 Request.RaiseMark.class,
                 Request.GetInventory.class,
                 Request.MemberCall.class,

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A request of a storage node to a ledger member. */
+/** A request of a storage node, or of another member, to a ledger member. */
 public sealed interface LedgerRequest extends Request {
     /**
      * P1. Answered by the leader with {@link Response.Registered}. A repeat with the same {@code startId} gets the same
@@ -122,4 +122,9 @@ public sealed interface LedgerRequest extends Request {
     @Tag(39)
     @Since(2)
     record ReportDiagnostics(int nodeId, long incarnation, NodeDiagnostics diagnostics) implements LedgerRequest {}
+
+    /** Sent by each member to the others twice a second. Answered by {@link Response.MemberView}. */
+    @Tag(38)
+    @Since(3)
+    record GetMemberView() implements LedgerRequest {}
 }

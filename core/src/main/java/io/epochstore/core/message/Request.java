@@ -3,6 +3,7 @@ package io.epochstore.core.message;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.NestedValue;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,8 @@ public sealed interface Request
                 Request.GetInventory,
                 Request.RaiseMark,
                 Request.AnnounceMap,
-                Request.PingPeer {
+                Request.PingPeer,
+                Request.PaddedPing {
     Codec<Request> CODEC = Codecs.derive(Request.class);
 
     /**
@@ -52,9 +54,17 @@ public sealed interface Request
     @Tag(6)
     record AnnounceMap(long epoch, Endpoint source) implements Request {}
 
-    /** Asks a storage node to send a {@link Ping} to a peer's RPC port. Answered by {@link Response.PeerPinged}. */
+    /** Asks a storage node to send a {@link PaddedPing} to a peer's RPC port. Answered by {@link Response.PeerPinged}. */
     @Tag(7)
     record PingPeer(int nodeId) implements Request {
         public static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    }
+
+    /** A {@link Ping} that also fails on a link that drops large packets. Answered by {@link Response.PaddedPong}. */
+    @Tag(50)
+    @Since(3)
+    record PaddedPing(String padding) implements Request {
+        /** Longer than a jumbo frame. */
+        public static final String PADDING = " ".repeat(10_000);
     }
 }

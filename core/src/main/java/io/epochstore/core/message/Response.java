@@ -229,4 +229,22 @@ public sealed interface Response {
             long minWriteEpoch,
             @Since(2) @Nullable ProbeKey key)
             implements Response {}
+
+    /**
+     * What a ledger member knows of the storage nodes beyond the replicated state.
+     *
+     * @param epoch 0 until the member has caught up after its start
+     * @param contactCount the nodes in service that send it heartbeats and answer its pings; 0 if it could not lead now
+     */
+    @Tag(38)
+    @Since(3)
+    record MemberView(long epoch, int contactCount, List<NodeAbsence> absences) implements Response {}
+
+    /** The elapsed parts of a node's {@code repair_delay} and of its maintenance, each 0 if it does not apply. */
+    record NodeAbsence(int nodeId, long downNanos, long maintenanceNanos) {}
+
+    /** A {@link Pong} with {@link Request.PaddedPing#PADDING}. */
+    @Tag(50)
+    @Since(3)
+    record PaddedPong(String padding) implements Response {}
 }

@@ -50,6 +50,9 @@ public final class Coordinator implements RequestHandler, LogListener {
     private final MovedBytesRecorder movedBytes;
     private final Registrar registrar;
     private final ReportBatcher reports;
+    private final AbsenceTimers absences;
+    private final MemberViews memberViews;
+    private final PeerSurvey survey;
     private final FailureDetector failureDetector;
     private final FullnessDetector fullnessDetector;
     private final ReachabilityProbe reachabilityProbe;
@@ -71,9 +74,12 @@ public final class Coordinator implements RequestHandler, LogListener {
         movedBytes = new MovedBytesRecorder(ledger, heartbeats);
         registrar = new Registrar(loop, transport, ledger, movedBytes);
         reports = new ReportBatcher(loop, ledger, heartbeats);
-        failureDetector = new FailureDetector(loop, ledger);
+        absences = new AbsenceTimers(loop);
+        memberViews = new MemberViews(loop, transport, ledger, absences);
+        survey = new PeerSurvey(loop, transport, ledger, heartbeats);
+        failureDetector = new FailureDetector(loop, ledger, survey, absences);
         fullnessDetector = new FullnessDetector(loop, ledger);
-        reachabilityProbe = new ReachabilityProbe(loop, transport, ledger, heartbeats);
+        reachabilityProbe = new ReachabilityProbe(loop, transport, ledger, heartbeats, survey);
         placement = new PlacementDriver(loop, transport, ledger, heartbeats);
         admin = new AdminService(loop, transport, ledger, heartbeats, diagnostics, this::collectMemberFacts);
     }
@@ -82,6 +88,7 @@ public final class Coordinator implements RequestHandler, LogListener {
     public void start() {
         lastTickNanos = loop.readNanos();
         loop.scheduleRepeating(TICK_NANOS, this::runTick);
+        loop.scheduleRepeating(MemberViews.POLL_INTERVAL_NANOS, memberViews::pollMembers);
         loop.scheduleRepeating(REVIEW_NANOS, () -> {
             movedBytes.recordCounters();
             probes.removeKeysOfAbsentNodes();
@@ -112,6 +119,7 @@ public final class Coordinator implements RequestHandler, LogListener {
                 diagnostics.recordReport(ledger.getMap(), report, loop.readNanos());
                 responder.accept(Response.DONE);
             }
+            case LedgerRequest.GetMemberView _ -> responder.accept(memberViews.createView());
             case Request.GetMap getMap -> publisher.handleGetMap(getMap, responder);
             case LedgerRequest.Register register -> registrar.handleRegister(register, responder);
             default ->
@@ -147,6 +155,7 @@ public final class Coordinator implements RequestHandler, LogListener {
         LedgerState oldState = ledger.getState();
         ledger.setState(logIndex, state);
         heartbeats.adoptMap(state.map());
+        absences.adoptState(state);
         publisher.publishMap(state.map(), delta);
         if (state.getEpoch() != oldState.getEpoch() || state.lastOperationId() != oldState.lastOperationId()) {
             placement.requestPlan();
@@ -169,8 +178,11 @@ public final class Coordinator implements RequestHandler, LogListener {
         publisher.answerDuePolls();
         probes.updateSpacing(heartbeats.getNodeCount());
         NavigableMap<Integer, NodeObservation> observations = heartbeats.observeNodes();
-        reachabilityProbe.sendDuePings(observations);
-        failureDetector.evaluateNodes(observations);
+        PeerEvidence peers = new PeerEvidence(ledger.getMap(), observations);
+        reachabilityProbe.sendDuePings(peers);
+        survey.startDueRounds(peers);
+        memberViews.checkContact(peers);
+        failureDetector.evaluateNodes(peers, memberViews.isIsolated());
         fullnessDetector.evaluateNodes(observations);
         placement.checkEvidence(observations);
         repairBudget = RepairBudget.divideRates(ledger.getMap().settings(), observations.values());

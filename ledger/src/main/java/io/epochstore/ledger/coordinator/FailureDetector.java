@@ -3,6 +3,7 @@ package io.epochstore.ledger.coordinator;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
@@ -12,11 +13,8 @@ import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeRecord;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * monotonic clock, so that an election does not postpone repair; only the leader submits the decisions.
  */
 final class FailureDetector {
-    static final int CORROBORATING_RACKS = 2;
-
     /** Gossip needs a few seconds to clear a node that has resumed, whatever {@code down_timeout} is. */
     private static final long MIN_UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -38,6 +34,7 @@ final class FailureDetector {
     /** In the order in which they are submitted. */
     private enum Verdict {
         SILENT(NodeHealth.DOWN, "no heartbeat for down_timeout, and suspected by peers"),
+        DISCONNECTED(NodeHealth.DOWN, "no heartbeat, and peers cannot reach its RPC port"),
         BAD_DISK(NodeHealth.DOWN, "the disk has stalled or failed"),
         UNREACHABLE(NodeHealth.DOWN, "sends heartbeats, but most peers cannot reach it"),
         PORT_BLOCKED(NodeHealth.DOWN, "sends heartbeats, but peers cannot reach its RPC port"),
@@ -52,36 +49,45 @@ final class FailureDetector {
             this.health = health;
             this.reason = reason;
         }
+
+        /** Whether it rests on the node's own report, which a fault of this member's network cannot falsify. */
+        boolean isReportedByNode() {
+            return this == BAD_DISK || this == RETURNED;
+        }
     }
 
     private final EventLoop loop;
     private final LocalLedger ledger;
     private final Map<Integer, NodeTimers> timersByNodeId = new HashMap<>();
+    private final PeerSurvey survey;
+    private final AbsenceTimers absences;
     private final DecisionSubmitter submitter;
 
-    FailureDetector(EventLoop loop, LocalLedger ledger) {
+    FailureDetector(EventLoop loop, LocalLedger ledger, PeerSurvey survey, AbsenceTimers absences) {
         this.loop = loop;
         this.ledger = ledger;
+        this.survey = survey;
+        this.absences = absences;
         submitter = new DecisionSubmitter(loop, ledger);
     }
 
-    void evaluateNodes(NavigableMap<Integer, NodeObservation> observations) {
+    /** {@code isMemberIsolated} is true while another member is in contact with far more nodes than this one. */
+    void evaluateNodes(PeerEvidence peers, boolean isMemberIsolated) {
+        NavigableMap<Integer, NodeObservation> observations = peers.getObservations();
         ClusterMap map = ledger.getMap();
         timersByNodeId.keySet().retainAll(observations.keySet());
-        PeerEvidence peers = new PeerEvidence(map, observations);
-        boolean isMassFailure = MassFailure.isPresent(map);
         NavigableMap<Verdict, NavigableMap<Integer, Long>> incarnationsByVerdict = new TreeMap<>();
         NavigableMap<Integer, Long> expiredRequests = new TreeMap<>();
         observations.forEach((nodeId, observed) -> {
             NodeInfo node = map.getNode(nodeId);
             NodeTimers timers = timersByNodeId.computeIfAbsent(nodeId, _ -> new NodeTimers());
-            Verdict verdict = judgeNode(node, observed, timers, peers, isMassFailure);
-            if (verdict != null) {
+            Verdict verdict = judgeNode(node, observed, timers, peers);
+            if (verdict != null && (verdict.isReportedByNode() || !isMemberIsolated)) {
                 incarnationsByVerdict
                         .computeIfAbsent(verdict, _ -> new TreeMap<>())
                         .put(nodeId, node.incarnation());
             }
-            if (hasMaintenanceExpired(node, timers)) {
+            if (hasMaintenanceExpired(node)) {
                 expiredRequests.put(nodeId, node.stopRequestEpoch());
             }
         });
@@ -96,102 +102,63 @@ final class FailureDetector {
     }
 
     private @Nullable Verdict judgeNode(
-            NodeInfo node, NodeObservation observed, NodeTimers timers, PeerEvidence peers, boolean isMassFailure) {
+            NodeInfo node, NodeObservation observed, NodeTimers timers, PeerEvidence peers) {
         long nowNanos = loop.readNanos();
         Settings settings = ledger.getMap().settings();
         long downTimeoutNanos = settings.getValue(Setting.DOWN_TIMEOUT);
-        boolean isSuspectedByMost = peers.isSuspectedByMost(node.id());
+        // Gossip uses UDP, so its suspicion is void while the peers reach the port that serves blobs.
+        boolean isAccused = peers.isAccused(node.id()) && !survey.isReached(node.id());
         boolean isPortBlocked = observed.reachability().state() == Reachability.State.UNREACHABLE;
         boolean isDown = node.health() == NodeHealth.DOWN;
         timers.countFlaps(node, nowNanos);
 
         boolean isUnreachable = timers.unreachable.hasHeldFor(
-                observed.isResponsive() && isSuspectedByMost,
-                Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS),
-                nowNanos);
+                observed.isResponsive() && isAccused, Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS), nowNanos);
         boolean isStable = timers.healthy.hasHeldFor(
-                observed.isResponsive() && !isSuspectedByMost && !isPortBlocked, timers.getHoldNanos(), nowNanos);
-        // The delay starts again after a mass failure, whose nodes do not all return in the same second.
-        boolean isOverdue = timers.down.hasHeldFor(
-                isDown && (MassFailure.isInService(node) || ledger.getState().isLost(node)) && !isMassFailure,
-                settings.getValue(Setting.REPAIR_DELAY),
-                nowNanos);
+                observed.isResponsive() && !isAccused && !isPortBlocked, timers.getHoldNanos(), nowNanos);
 
         if (node.health() != NodeHealth.UP) {
             if (isStable) {
                 return Verdict.RETURNED;
             }
-            if (isDown && node.isRetiring()) {
+            // Version 2 leaves isRetiring set if an add supersedes a retire.
+            if (isDown
+                    && node.isRetiring()
+                    && node.state() != NodeState.ACTIVE
+                    && !node.state().isMaintenance()) {
                 return Verdict.RETIRING;
             }
-            return isOverdue ? Verdict.OVERDUE : null;
+            return absences.hasAwaitedRepairFor(node.id(), settings.getValue(Setting.REPAIR_DELAY))
+                    ? Verdict.OVERDUE
+                    : null;
         }
         if (!observed.isSilent()) {
-            if (isPortBlocked && observed.isResponsive()) {
+            if (survey.isOutageConfirmed(node.id()) && observed.isResponsive()) {
                 return Verdict.PORT_BLOCKED;
             }
-            return isUnreachable ? Verdict.UNREACHABLE : null;
+            return isUnreachable && survey.isUnreachable(node.id()) ? Verdict.UNREACHABLE : null;
         }
         if (observed.hasDiskFault()) {
             return Verdict.BAD_DISK;
         }
-        return observed.heartbeatAgeNanos() >= downTimeoutNanos && peers.isCorroborated(node.id())
-                ? Verdict.SILENT
-                : null;
+        if (observed.heartbeatAgeNanos() >= downTimeoutNanos && isAccused) {
+            return Verdict.SILENT;
+        }
+        return survey.isOutageConfirmed(node.id()) ? Verdict.DISCONNECTED : null;
     }
 
-    private boolean hasMaintenanceExpired(NodeInfo node, NodeTimers timers) {
-        boolean isSameRequest = timers.stopRequestEpoch == node.stopRequestEpoch();
-        timers.stopRequestEpoch = node.stopRequestEpoch();
+    private boolean hasMaintenanceExpired(NodeInfo node) {
         NodeRecord record = ledger.getState().getNodeRecord(node.id());
         long timeoutNanos = record.maintenanceDurationNanos() != 0
                 ? record.maintenanceDurationNanos()
                 : ledger.getMap().settings().getValue(Setting.MAINTENANCE_TIMEOUT);
-        return timers.maintenance.hasHeldFor(
-                        node.state().isMaintenance() && isSameRequest, timeoutNanos, loop.readNanos())
-                && !record.isMaintenanceExpired();
-    }
-
-    /** The present suspicions of the responsive nodes. */
-    private static final class PeerEvidence {
-        private final ClusterMap map;
-        private final Map<Integer, List<Integer>> accusersByNodeId;
-        private final Set<String> responsiveRacks = new HashSet<>();
-        private int responsiveCount;
-
-        PeerEvidence(ClusterMap map, NavigableMap<Integer, NodeObservation> observations) {
-            this.map = map;
-            accusersByNodeId = NodeObservation.collectAccusers(observations);
-            observations.forEach((nodeId, observed) -> {
-                if (observed.isResponsive()) {
-                    responsiveCount++;
-                    responsiveRacks.add(map.getNode(nodeId).profile().rack());
-                }
-            });
-        }
-
-        /** Whether peers in two racks suspect the node, or in one if only one rack responds. */
-        boolean isCorroborated(int nodeId) {
-            long rackCount = accusersByNodeId.getOrDefault(nodeId, List.of()).stream()
-                    .map(id -> map.getNode(id).profile().rack())
-                    .distinct()
-                    .count();
-            return rackCount >= Math.clamp(responsiveRacks.size(), 1, CORROBORATING_RACKS);
-        }
-
-        /** At most one side of a split between the storage nodes can meet this. */
-        boolean isSuspectedByMost(int nodeId) {
-            return 2 * accusersByNodeId.getOrDefault(nodeId, List.of()).size() > responsiveCount;
-        }
+        return absences.hasBeenInMaintenanceFor(node.id(), timeoutNanos) && !record.isMaintenanceExpired();
     }
 
     /** The timers of one node. */
     private static final class NodeTimers {
         final ConditionTimer unreachable = new ConditionTimer();
         final ConditionTimer healthy = new ConditionTimer();
-        final ConditionTimer down = new ConditionTimer();
-        final ConditionTimer maintenance = new ConditionTimer();
-        long stopRequestEpoch;
 
         private final ConditionTimer up = new ConditionTimer();
         private boolean wasUp = true;

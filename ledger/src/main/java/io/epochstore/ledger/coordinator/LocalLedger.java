@@ -67,6 +67,10 @@ final class LocalLedger {
         return acceptsDecisions() && log.getStatus().isLeader();
     }
 
+    void yieldLeadership() {
+        log.yieldLeadership();
+    }
+
     /** Whether the ledger is initialized and past version 1, whose rules apply only to the replay of old entries. */
     boolean acceptsDecisions() {
         return state.getEpoch() > 0 && getMap().clusterVersion() > 1;

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Derives one node's {@link Reachability} from the pings that have failed since the last success. */
+/** Derives one node's {@link Reachability} from the pings that have failed since the last success, and from the {@link PeerSurvey}. */
 final class PingHistory {
     /** Longer than the pauses that must make no epoch. */
     static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -19,6 +19,7 @@ final class PingHistory {
 
     private final Set<String> failedRacks = new HashSet<>();
     private State state = State.REACHABLE;
+    private boolean isPortBlocked;
     private boolean isAnswering;
     private @Nullable String versionRefusal;
     private int failureCount;
@@ -33,23 +34,34 @@ final class PingHistory {
     }
 
     Reachability getReachability() {
-        return new Reachability(state, isAnswering, versionRefusal);
+        return new Reachability(isPortBlocked ? State.UNREACHABLE : state, isAnswering, versionRefusal);
+    }
+
+    void recordPortBlocked() {
+        isPortBlocked = true;
+    }
+
+    /** Records that most peers reach the node. */
+    void recordPortOpen() {
+        isPortBlocked = false;
+        recordSuccess();
+    }
+
+    boolean isPortBlocked() {
+        return isPortBlocked;
     }
 
     void recordSuccess() {
-        state = State.REACHABLE;
         isAnswering = true;
         clearFailures();
     }
 
-    /** Discards the failures of a node that was stopped or paused. Only a success ends {@code UNREACHABLE}. */
+    /** Discards the failures of a node that was stopped or paused. Only {@link #recordPortOpen} ends {@code UNREACHABLE}. */
     void clearFailures() {
         failureCount = 0;
         failedRacks.clear();
         versionRefusal = null;
-        if (state == State.UNCONFIRMED) {
-            state = State.REACHABLE;
-        }
+        state = State.REACHABLE;
     }
 
     /** Records the error of a ping from a peer in {@code senderRack}, or from this member if that is null. */
@@ -63,19 +75,17 @@ final class PingHistory {
     }
 
     /** Counts an attempt that began at {@code startNanos} and did not reach the node, for any reason. */
-    void countFailure(long startNanos, long nowNanos, int requiredRackCount, long downTimeoutNanos) {
+    void countFailure(long startNanos, long nowNanos, int requiredRackCount) {
         if (failureCount++ == 0) {
             firstFailureNanos = startNanos;
         }
         long outageNanos = nowNanos - firstFailureNanos;
-        if (state == State.UNREACHABLE || outageNanos < MIN_OUTAGE_NANOS) {
+        if (outageNanos < MIN_OUTAGE_NANOS) {
             return;
         }
 
         boolean isCorroborated = failureCount > 1 && failedRacks.size() >= requiredRackCount;
-        if (isCorroborated && outageNanos >= downTimeoutNanos) {
-            state = State.UNREACHABLE;
-        } else if (isCorroborated || failureCount >= MIN_UNCORROBORATED_FAILURES) {
+        if (isCorroborated || failureCount >= MIN_UNCORROBORATED_FAILURES) {
             state = State.UNCONFIRMED;
         }
     }

@@ -7,9 +7,9 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.Reachability;
+import io.epochstore.ledger.state.MassFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tests each node's RPC port, which neither heartbeats nor gossip use. A node that sends heartbeats is pinged by a peer,
  * its <em>relay</em>, so that a fault between this member and the node is no evidence against the node. A silent node is
- * pinged directly, to find out whether its process runs.
+ * pinged directly, to find out whether its process runs. A relay's failure starts a {@link PeerSurvey}, which decides.
  */
 final class ReachabilityProbe {
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long TIMEOUT_NANOS = Request.PingPeer.PING_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(1);
+    static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long TIMEOUT_NANOS = Request.PingPeer.PING_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(1);
 
     /** With 10 ticks a second, the interval grows in a cluster of more than 200 nodes. */
     private static final int MAX_PINGS_PER_TICK = 10;
+
+    /** A relay may be on the node's side of a network partition, and so never fail. */
+    private static final int MAX_PINGS_PER_RELAY = 5;
 
     /** The schedule of one node's pings. */
     private static final class Target {
@@ -39,6 +42,7 @@ final class ReachabilityProbe {
         /** Kept while its pings succeed, so that they reuse one connection. 0 if there is none. */
         int relayId;
 
+        int pingCount;
         long dueNanos;
         boolean isRetry;
         boolean isInFlight;
@@ -54,18 +58,23 @@ final class ReachabilityProbe {
     private final LocalLedger ledger;
     private final HeartbeatTable heartbeats;
     private final Map<Integer, Target> targets = new TreeMap<>();
-    private NavigableMap<Integer, NodeObservation> observations = new TreeMap<>();
+    private final PeerSurvey survey;
+    private PeerEvidence peers;
 
-    ReachabilityProbe(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
+    ReachabilityProbe(
+            EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats, PeerSurvey survey) {
         this.loop = loop;
         this.transport = transport;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
+        this.survey = survey;
+        peers = new PeerEvidence(ledger.getMap(), new TreeMap<>());
     }
 
-    void sendDuePings(NavigableMap<Integer, NodeObservation> newObservations) {
+    void sendDuePings(PeerEvidence newPeers) {
         long nowNanos = loop.readNanos();
-        observations = newObservations;
+        peers = newPeers;
+        NavigableMap<Integer, NodeObservation> observations = peers.getObservations();
         targets.keySet().retainAll(observations.keySet());
         observations.keySet().forEach(id -> targets.computeIfAbsent(id, _ -> new Target(id, nowNanos + RETRY_NANOS)));
 
@@ -90,7 +99,8 @@ final class ReachabilityProbe {
                 response -> {
                     PingHistory history = heartbeats.getPingHistory(node.id());
                     recordResponse(history, node, relay, startNanos, response);
-                    target.relayId = relay == null || history.isFailing() ? 0 : relay.id();
+                    boolean isRelayExpired = ++target.pingCount % MAX_PINGS_PER_RELAY == 0;
+                    target.relayId = relay == null || history.isFailing() || isRelayExpired ? 0 : relay.id();
                     target.isRetry = history.isFailing()
                             && relay != null
                             && history.getReachability().state() != Reachability.State.UNREACHABLE;
@@ -110,25 +120,23 @@ final class ReachabilityProbe {
             history.recordError(failure, null);
         } else if (relay != null && response instanceof Response.PeerPinged(Response.Failure failure)) {
             history.recordError(failure, relay.profile().rack());
+            survey.recordPingFailure(node.id(), startNanos);
         }
-        // Relays fail to reach a node that has stopped too, so only one that sends heartbeats can be UNREACHABLE.
-        int requiredRackCount = getObservation(node).isResponsive() ? countRequiredRacks(node) : Integer.MAX_VALUE;
-        long downTimeoutNanos = ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT);
-        history.countFailure(startNanos, loop.readNanos(), requiredRackCount, downTimeoutNanos);
+        // Relays fail to reach a node that has stopped too, so their racks count only against one that sends
+        // heartbeats.
+        int requiredRackCount = getObservation(node).isResponsive()
+                ? PeerEvidence.countRequiredRacks(listRelays(node))
+                : Integer.MAX_VALUE;
+        history.countFailure(startNanos, loop.readNanos(), requiredRackCount);
     }
 
-    private int countRequiredRacks(NodeInfo node) {
-        long rackCount = listRelays(node).stream()
-                .map(relay -> relay.profile().rack())
-                .distinct()
-                .count();
-        return Math.clamp(rackCount, 1, FailureDetector.CORROBORATING_RACKS);
-    }
-
-    /** Keeps the last relay if possible. Otherwise prefers one that is reachable, in a rack that has not failed yet. */
+    /**
+     * Keeps the last relay if possible. Otherwise prefers one that is reachable, in a rack that has not failed yet, and
+     * outside of the node's rack and host, whose uplink may be at fault.
+     */
     private @Nullable NodeInfo selectRelay(NodeInfo node, int lastRelayId) {
         NodeInfo lastRelay = ledger.getMap().findNode(lastRelayId);
-        if (lastRelay != null && canRelay(lastRelay, node)) {
+        if (lastRelay != null && MassFailure.isInService(lastRelay) && canRelay(lastRelay, node)) {
             return lastRelay;
         }
 
@@ -138,6 +146,10 @@ final class ReachabilityProbe {
                 relay -> !heartbeats.getPingHistory(relay.id()).isFailing());
         relays = preferMatches(
                 relays, relay -> !history.hasFailedFrom(relay.profile().rack()));
+        relays = preferMatches(
+                relays, relay -> !relay.profile().rack().equals(node.profile().rack()));
+        relays = preferMatches(
+                relays, relay -> !relay.profile().host().equals(node.profile().host()));
         return relays.isEmpty() ? null : relays.get(loop.getRandom().nextInt(relays.size()));
     }
 
@@ -147,7 +159,7 @@ final class ReachabilityProbe {
     }
 
     private List<NodeInfo> listRelays(NodeInfo node) {
-        return ledger.getMap().nodes().stream()
+        return peers.listObservers().stream()
                 .filter(relay -> canRelay(relay, node))
                 .toList();
     }
@@ -163,6 +175,6 @@ final class ReachabilityProbe {
     }
 
     private NodeObservation getObservation(NodeInfo node) {
-        return observations.getOrDefault(node.id(), NodeObservation.UNKNOWN);
+        return peers.getObservation(node.id());
     }
 }

@@ -14,4 +14,7 @@ public interface LedgerLog {
 
     /** Returns the present status. Called for every majority probe, so it must be cheap. */
     LogStatus getStatus();
+
+    /** Ends this member's leadership, if it leads, and lets the other members stand for election first. */
+    void yieldLeadership();
 }

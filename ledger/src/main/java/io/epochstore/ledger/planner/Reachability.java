@@ -18,7 +18,7 @@ public record Reachability(
         REACHABLE,
         /** All recent pings have failed. The fault may be the ledger member's own. */
         UNCONFIRMED,
-        /** Peers have failed to reach the node for {@code down_timeout}, while it sent heartbeats. */
+        /** Most peers have failed to reach the node for {@code down_timeout}, while its gossip worked. */
         UNREACHABLE
     }
 

@@ -13,16 +13,21 @@ import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.Transition;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's view of Raft. It hands applied entries to the event loop, and derives the member's status from what
  * the loop has received, so that the status never runs ahead of the coordinator's state.
  */
 final class ReplicatedLog implements LedgerLog {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+
     private final EventLoop loop;
     private final RatisReplica replica;
     private final Proposer proposer;
@@ -66,6 +71,15 @@ final class ReplicatedLog implements LedgerLog {
                 isCaughtUp(),
                 replica.getDurableIndex(),
                 replica.getMembership());
+    }
+
+    @Override
+    public void yieldLeadership() {
+        try {
+            replica.yieldLeadership();
+        } catch (IOException e) {
+            LOG.warn("cannot step down: {}", e.getMessage());
+        }
     }
 
     /** Whether this member is a voter and has applied an entry that was committed after its start. */

@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -124,8 +125,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     /** Selects the nodes to which the member can open a connection. */
     Predicate<FakeNode> canConnect = _ -> true;
 
-    /** Selects the nodes whose gossip notices an unreachable peer. */
-    Predicate<FakeNode> canSuspect = _ -> true;
+    /** Whether the gossip and the pings of the first node fail to reach the second, although both run. */
+    BiPredicate<FakeNode, FakeNode> isLinkBlocked = (_, _) -> false;
 
     private final RandomGenerator random = scheduler.splitRandom();
     private final int rackCount;
@@ -173,6 +174,11 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     }
 
     @Override
+    public void yieldLeadership() {
+        isLeader = false;
+    }
+
+    @Override
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         if (target.equals(MEMBER)) {
@@ -184,8 +190,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         FakeNode node = nodes.get(target.name());
         Response response = canConnect.test(node) ? answerPing(node) : TIMEOUT;
         if (response instanceof Response.Pong && request instanceof Request.PingPeer(int peerId)) {
-            Response peerResponse =
-                    answerPing(nodes.get(state.map().getNode(peerId).name()));
+            FakeNode peer = nodes.get(state.map().getNode(peerId).name());
+            Response peerResponse = isLinkBlocked.test(node, peer) ? TIMEOUT : answerPing(peer);
             Response result =
                     new Response.PeerPinged(peerResponse instanceof Response.Failure failure ? failure : null);
             loop.schedule(
@@ -246,8 +252,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
             return;
         }
         List<Integer> suspectedIds = nodes.values().stream()
-                .filter(peer ->
-                        !peer.isReachable && peer.registration != null && node.isReachable && canSuspect.test(node))
+                .filter(peer -> (!peer.isReachable || isLinkBlocked.test(node, peer))
+                        && peer.registration != null
+                        && node.isReachable)
                 .map(peer -> peer.registration.nodeId())
                 .toList();
         List<LedgerRequest.SyncReport> reports = node.canSync ? listReports(node.registration.nodeId()) : List.of();

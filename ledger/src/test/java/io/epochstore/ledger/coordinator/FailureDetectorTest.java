@@ -52,8 +52,8 @@ class FailureDetectorTest {
 
     @Test
     void suspicionFromOneRackIsNotEnough() {
-        fixture.canSuspect = peer -> peer.profile.rack().equals("rack-1");
-        node.setRunning(false);
+        fixture.isLinkBlocked = (source, target) -> source.profile.rack().equals("rack-1") && target.equals(node);
+        node.reachesLedger = false;
 
         fixture.runSeconds(30);
 

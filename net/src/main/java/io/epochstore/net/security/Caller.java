@@ -152,7 +152,9 @@ public final class Caller {
             case BlobRequest.Commit commit when commit.uploadId() == 0 -> Role.READ;
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
             case BlobRequest.Relay relay -> getRequiredRole(relay.getRequest());
-            case SyncRequest _, LedgerRequest _, EntryRequest _, Request.AnnounceMap _ -> Role.PEER;
+            case LedgerRequest.GetMemberView _ -> Role.MEMBER;
+            case SyncRequest _, LedgerRequest _, EntryRequest _, Request.PaddedPing _, Request.AnnounceMap _ ->
+                Role.PEER;
             case Request.MemberCall _, Request.GetInventory _, Request.RaiseMark _, Request.PingPeer _ -> Role.MEMBER;
         };
     }

@@ -2,10 +2,12 @@ package io.epochstore.node.gossip;
 
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.node.membership.Suspicion;
 import java.util.ArrayList;
@@ -34,6 +36,9 @@ public final class Gossip implements Suspicion {
     private static final int NO_NODE_ID = -1;
     private static final long MIN_GENERATION_LIMIT = 1L << 32;
 
+    /** The time after {@code down_timeout} in which the ledger marks a suspect {@code DOWN}, unless peers reach it by RPC. */
+    private static final long DECISION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final UUID clusterId;
     private final String nodeName;
     private final EventLoop loop;
@@ -45,6 +50,7 @@ public final class Gossip implements Suspicion {
     private BooleanSupplier isDiskHealthy = () -> true;
     private List<NodeInfo> members = List.of();
     private int clusterVersion;
+    private long downTimeoutNanos;
     private int ownId = NO_NODE_ID;
     private long ownGeneration;
     private int periodsUntilProbe;
@@ -70,6 +76,7 @@ public final class Gossip implements Suspicion {
     /** Takes the members from {@code map}. The node is silent until a map lists it. */
     public void adoptMap(ClusterMap map) {
         clusterVersion = Math.min(map.clusterVersion(), ProcessVersion.CURRENT.maxVersion());
+        downTimeoutNanos = map.settings().getValue(Setting.DOWN_TIMEOUT);
         if (map.nodes().equals(members)) {
             return;
         }
@@ -86,6 +93,15 @@ public final class Gossip implements Suspicion {
     @Override
     public boolean isSuspected(int nodeId) {
         return peers.isSuspected(nodeId);
+    }
+
+    @Override
+    public boolean isRpcSuspected(int nodeId) {
+        Peer peer = peers.findPeer(nodeId);
+        return peer != null
+                && peer.isSuspected()
+                && (peer.info.health() != NodeHealth.UP
+                        || loop.readNanos() - peer.suspectedNanos - DECISION_TIMEOUT_NANOS < downTimeoutNanos);
     }
 
     @Override

@@ -47,6 +47,11 @@ public final class ControlHandler {
                 : view.createFailure(ErrorCode.UNAVAILABLE, "the node's disk is stalled or has failed");
     }
 
+    public Response answerPaddedPing() {
+        Response response = answerPing();
+        return response instanceof Response.Pong ? new Response.PaddedPong(Request.PaddedPing.PADDING) : response;
+    }
+
     public void pingPeer(int nodeId, Consumer<Response> responder) {
         ClusterMap map = context.view().findMap();
         NodeInfo peer = map == null ? null : map.findNode(nodeId);
@@ -55,14 +60,21 @@ public final class ControlHandler {
                     .createFailure(ErrorCode.UNAVAILABLE, "nodeId=%d is not in this node's map".formatted(nodeId)));
             return;
         }
+        Consumer<Response> reporter = response -> responder.accept(
+                new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null));
+        sendPing(peer, new Request.PaddedPing(Request.PaddedPing.PADDING), response -> {
+            // A peer of version 2 has no padded ping.
+            if (response instanceof Response.Failure failure && failure.code() == ErrorCode.INCOMPATIBLE_VERSION) {
+                sendPing(peer, new Request.Ping(), reporter);
+            } else {
+                reporter.accept(response);
+            }
+        });
+    }
+
+    private void sendPing(NodeInfo peer, Request ping, Consumer<Response> handler) {
         context.transport()
-                .sendRequest(
-                        peer.endpoint(),
-                        Lane.INTERACTIVE,
-                        new Request.Ping(),
-                        Request.PingPeer.PING_TIMEOUT_NANOS,
-                        response -> responder.accept(new Response.PeerPinged(
-                                response instanceof Response.Failure failure ? failure : null)));
+                .sendRequest(peer.endpoint(), Lane.INTERACTIVE, ping, Request.PingPeer.PING_TIMEOUT_NANOS, handler);
     }
 
     public Response createInventory(ProcessVersion version, boolean hasEpochLease) {

@@ -20,5 +20,10 @@ public interface Suspicion {
     /** May be called from any thread. */
     boolean isSuspected(int nodeId);
 
+    /** Whether an RPC to the peer will probably time out. A peer that has lost only UDP is suspected, but answers. */
+    default boolean isRpcSuspected(int nodeId) {
+        return isSuspected(nodeId);
+    }
+
     List<Integer> listSuspectedNodeIds();
 }

@@ -381,7 +381,7 @@ final class LogPuller {
     private boolean isProgressing(Source source) {
         Peer peer = peers.get(source.nodeId);
         boolean isAnswering =
-                (peer == null || peer.failureCount == 0) && !context.suspicion().isSuspected(source.nodeId);
+                (peer == null || peer.failureCount == 0) && !context.suspicion().isRpcSuspected(source.nodeId);
         return (source.isBusy || source.needsPull) && isAnswering;
     }
 }

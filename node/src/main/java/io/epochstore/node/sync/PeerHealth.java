@@ -13,6 +13,6 @@ final class PeerHealth {
         NodeInfo node = context.view().getMap().findNode(nodeId);
         return node != null
                 && node.health() == NodeHealth.UP
-                && !context.suspicion().isSuspected(nodeId);
+                && !context.suspicion().isRpcSuspected(nodeId);
     }
 }

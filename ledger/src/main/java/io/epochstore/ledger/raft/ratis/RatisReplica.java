@@ -243,8 +243,19 @@ public final class RatisReplica implements Closeable {
     }
 
     void stepDown() throws IOException {
-        server.transferLeadership(new TransferLeadershipRequest(
-                clientId, server.getId(), groupId, CallId.getAndIncrement(), null, COMMIT_TIMEOUT.toMillis()));
+        server.transferLeadership(createStepDownRequest());
+    }
+
+    /** Starts to step down without blocking, and stays out of the next election for a few seconds. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller repeats the call if this member still leads.
+    public void yieldLeadership() throws IOException {
+        rpc.delayCandidacy(getTerm());
+        server.transferLeadershipAsync(createStepDownRequest());
+    }
+
+    private TransferLeadershipRequest createStepDownRequest() {
+        return new TransferLeadershipRequest(
+                clientId, server.getId(), groupId, CallId.getAndIncrement(), null, COMMIT_TIMEOUT.toMillis());
     }
 
     public MemberReply.RatisResult handleCall(MemberRequest.CallRatis call) throws IOException {

@@ -185,6 +185,11 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         return getElectionGate(request).awaitVote(getTarget(header), call);
     }
 
+    /** Lets the other members stand first for the election that follows {@code term}. */
+    void delayCandidacy(long term) {
+        candidacyDelay.recordVote(term);
+    }
+
     private synchronized ElectionGate getElectionGate(RequestVoteRequestProto request) throws IOException {
         long term = request.getCandidateTerm();
         if (electionGate == null || electionGate.getTerm() < term) {

@@ -192,6 +192,12 @@ public final class LedgerMember {
             });
         }
 
+        @Override
+        public void yieldLeadership() {
+            environment.trace(() -> "yield " + LedgerMember.this);
+            stepDown();
+        }
+
         /** All members share the transitions of the log, which saves computing each of them several times. */
         void applyEntries(int commitIndex, LedgerMember leader) {
             if (commitIndex - appliedIndex > MAX_REPLAYED_ENTRIES && environment.drawChance(0.5)) {

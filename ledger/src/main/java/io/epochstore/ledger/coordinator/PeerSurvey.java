@@ -1,0 +1,296 @@
+package io.epochstore.ledger.coordinator;
+
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.ledger.planner.NodeObservation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Finds out whether most {@linkplain PeerEvidence observers} can use a node that is silent, is suspected by most, or has
+ * failed a ping. In each round, a sample of them pings the node's RPC port. All nodes get the same sample, so that the
+ * results of a network partition agree on the side that remains.
+ */
+final class PeerSurvey {
+    /** Two of three equal racks are a majority of this many observers and the node itself. */
+    private static final int SAMPLE_SIZE = 9;
+
+    private static final int MAX_ROUNDS_PER_TICK = 2;
+
+    /** The result of a node's latest round. */
+    private enum Result {
+        UNKNOWN,
+        REACHED,
+        /** Too many pings failed, but the fault may be that of their senders. */
+        FAILED,
+        /** Too many pings failed, also from observers in two racks against which there is no evidence. */
+        CORROBORATED
+    }
+
+    /** The state of one node's rounds. */
+    private static final class Target {
+        final int nodeId;
+
+        /** Runs while pings fail although gossip does not accuse the node. */
+        final ConditionTimer outage = new ConditionTimer();
+
+        Result result = Result.UNKNOWN;
+        boolean isOutageConfirmed;
+        long incarnation;
+        long dueNanos;
+        boolean isInFlight;
+
+        Target(int nodeId, long dueNanos) {
+            this.nodeId = nodeId;
+            this.dueNanos = dueNanos;
+        }
+
+        void clearEvidence() {
+            result = Result.UNKNOWN;
+            endOutage();
+        }
+
+        void endOutage() {
+            outage.resetTimer();
+            isOutageConfirmed = false;
+        }
+
+        boolean isFailing() {
+            return result == Result.FAILED || result == Result.CORROBORATED;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalLedger ledger;
+    private final HeartbeatTable heartbeats;
+    private final Map<Integer, Target> targets = new TreeMap<>();
+    private PeerEvidence peers;
+
+    PeerSurvey(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
+        this.loop = loop;
+        this.transport = transport;
+        this.ledger = ledger;
+        this.heartbeats = heartbeats;
+        peers = new PeerEvidence(ledger.getMap(), new TreeMap<>());
+    }
+
+    /** Records that a ping, which an observer was asked for at {@code startNanos}, has not reached the node. */
+    void recordPingFailure(int nodeId, long startNanos) {
+        Target target = targets.get(nodeId);
+        if (target != null && !needsRounds(target)) {
+            target.outage.startTimer(startNanos);
+            target.dueNanos = loop.readNanos() + ReachabilityProbe.RETRY_NANOS;
+        }
+    }
+
+    void startDueRounds(PeerEvidence newPeers) {
+        long nowNanos = loop.readNanos();
+        peers = newPeers;
+        targets.keySet().retainAll(peers.getObservations().keySet());
+        List<Target> dueTargets = new ArrayList<>();
+        for (int nodeId : peers.getObservations().keySet()) {
+            Target target = targets.computeIfAbsent(nodeId, _ -> new Target(nodeId, nowNanos));
+            long incarnation = ledger.getMap().getNode(nodeId).incarnation();
+            if (incarnation != target.incarnation) {
+                target.incarnation = incarnation;
+                target.clearEvidence();
+            }
+            if (peers.isAccused(nodeId)) {
+                target.endOutage();
+            }
+            if (!needsRounds(target)) {
+                target.clearEvidence();
+            } else if (!target.isInFlight && nowNanos - target.dueNanos >= 0) {
+                dueTargets.add(target);
+            }
+        }
+
+        if (!dueTargets.isEmpty()) {
+            startRounds(dueTargets, nowNanos);
+        }
+    }
+
+    /**
+     * Without UDP all nodes need rounds, which must not delay those of a node that has failed. The sample comes next, since
+     * its own results decide whether its reports count.
+     */
+    private void startRounds(List<Target> dueTargets, long nowNanos) {
+        List<NodeInfo> sample = peers.sampleObservers(SAMPLE_SIZE);
+        List<Integer> sampleIds = sample.stream().map(NodeInfo::id).toList();
+        dueTargets.stream()
+                .sorted(Comparator.<Target, Boolean>comparing(target -> target.result == Result.REACHED
+                                && peers.getObservation(target.nodeId).isServing())
+                        .thenComparing(target -> !sampleIds.contains(target.nodeId))
+                        .thenComparingLong(target -> target.dueNanos - nowNanos))
+                .limit(MAX_ROUNDS_PER_TICK)
+                .forEach(target -> new Round(target).sendPings(sample));
+    }
+
+    /** Whether most observers reached the node in its latest round. */
+    boolean isReached(int nodeId) {
+        return testTarget(nodeId, target -> target.result == Result.REACHED);
+    }
+
+    /** Whether the latest round has shown that the observers cannot reach the node. */
+    boolean isUnreachable(int nodeId) {
+        return testTarget(nodeId, target -> target.result == Result.CORROBORATED);
+    }
+
+    /** Whether the observers have failed to reach the node for {@code down_timeout}, while gossip did not accuse it. */
+    boolean isOutageConfirmed(int nodeId) {
+        return testTarget(nodeId, target -> target.isOutageConfirmed);
+    }
+
+    private boolean testTarget(int nodeId, Predicate<Target> condition) {
+        Target target = targets.get(nodeId);
+        return target != null && condition.test(target);
+    }
+
+    private boolean needsRounds(Target target) {
+        NodeInfo node = ledger.getMap().findNode(target.nodeId);
+        NodeObservation observed = peers.getObservation(target.nodeId);
+        if (!observed.isResponsive()) {
+            return node != null
+                    && node.health() == NodeHealth.UP
+                    && observed.heartbeatAgeNanos() >= NodeTracker.SILENCE_NANOS;
+        }
+        return peers.isAccused(target.nodeId)
+                || target.outage.isRunning()
+                || heartbeats.getPingHistory(target.nodeId).isPortBlocked();
+    }
+
+    /** One ping of a node from each sampled observer. */
+    private final class Round {
+        private final Target target;
+        private final long incarnation;
+        private final boolean wasAccused;
+        private final long startNanos = loop.readNanos();
+        private final List<NodeInfo> reporters = new ArrayList<>();
+        private final List<NodeInfo> failedReporters = new ArrayList<>();
+        private int pendingCount;
+        private boolean isComplete;
+
+        Round(Target target) {
+            this.target = target;
+            incarnation = target.incarnation;
+            wasAccused = peers.isAccused(target.nodeId);
+        }
+
+        void sendPings(List<NodeInfo> sample) {
+            // One failed ping says nothing about the time for which the first round was then queued.
+            if (target.outage.isRunning()
+                    && !target.isFailing()
+                    && startNanos - target.dueNanos > ReachabilityProbe.INTERVAL_NANOS) {
+                target.outage.resetTimer();
+                target.outage.startTimer(startNanos);
+            }
+            List<NodeInfo> senders = sample.stream()
+                    .filter(observer -> observer.id() != target.nodeId)
+                    .toList();
+            pendingCount = senders.size();
+            target.isInFlight = true;
+            for (NodeInfo sender : senders) {
+                transport.sendRequest(
+                        sender.endpoint(),
+                        Lane.INTERACTIVE,
+                        new Request.PingPeer(target.nodeId),
+                        ReachabilityProbe.TIMEOUT_NANOS,
+                        response -> recordResponse(sender, response));
+            }
+            completeIfDecided();
+        }
+
+        private void recordResponse(NodeInfo sender, Response response) {
+            pendingCount--;
+            if (response instanceof Response.PeerPinged pinged) {
+                Response.Failure failure = pinged.failure();
+                if (failure == null) {
+                    reporters.add(sender);
+                } else if (failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.STARTING) {
+                    // An OVERLOADED ping has not left the sender, and STARTING ends by itself.
+                    reporters.add(sender);
+                    failedReporters.add(sender);
+                }
+            }
+            completeIfDecided();
+        }
+
+        private void completeIfDecided() {
+            boolean canFail = hasFailed(failedReporters.size() + pendingCount, reporters.size() + pendingCount);
+            if (isComplete || (pendingCount > 0 && canFail)) {
+                return;
+            }
+            isComplete = true;
+            target.isInFlight = false;
+            if (incarnation == target.incarnation) {
+                target.result = computeResult();
+                updateOutage();
+            }
+            boolean isRetry = target.isFailing() && !target.isOutageConfirmed && !wasAccused;
+            target.dueNanos =
+                    loop.readNanos() + (isRetry ? ReachabilityProbe.RETRY_NANOS : ReachabilityProbe.INTERVAL_NANOS);
+        }
+
+        /**
+         * Whether all pings have failed, or most of them with the node counted on its own side. A third confirms gossip,
+         * which has the reports of all observers and not those of a sample.
+         */
+        private boolean hasFailed(int failureCount, int reportCount) {
+            return failureCount == reportCount || (wasAccused ? 3 : 2) * failureCount > reportCount + 1;
+        }
+
+        private Result computeResult() {
+            if (reporters.isEmpty()) {
+                return Result.UNKNOWN;
+            }
+            if (!hasFailed(failedReporters.size(), reporters.size())) {
+                return Result.REACHED;
+            }
+            return PeerEvidence.countCorroboratingRacks(filterHealthy(failedReporters))
+                            >= PeerEvidence.countRequiredRacks(filterHealthy(reporters))
+                    ? Result.CORROBORATED
+                    : Result.FAILED;
+        }
+
+        /** Leaves no observer after a split without a majority, so that no node is {@code DOWN} then. */
+        private List<NodeInfo> filterHealthy(List<NodeInfo> observers) {
+            return observers.stream()
+                    .filter(observer -> peers.isAccused(observer.id())
+                            ? isReached(observer.id())
+                            : !testTarget(observer.id(), Target::isFailing))
+                    .toList();
+        }
+
+        private void updateOutage() {
+            PingHistory history = heartbeats.getPingHistory(target.nodeId);
+            if (target.result == Result.REACHED) {
+                history.recordPortOpen();
+            }
+            if (!target.isFailing() || wasAccused || peers.isAccused(target.nodeId)) {
+                target.endOutage();
+                return;
+            }
+
+            long timeoutNanos =
+                    Math.max(ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT), PingHistory.MIN_OUTAGE_NANOS);
+            target.outage.startTimer(startNanos);
+            target.isOutageConfirmed = target.outage.hasHeldFor(true, timeoutNanos, loop.readNanos())
+                    && target.result == Result.CORROBORATED;
+            if (target.isOutageConfirmed) {
+                history.recordPortBlocked();
+            }
+        }
+    }
+}
