@@ -28,10 +28,12 @@ def compute_digest(stream):
 
 
 def main(node_url, *paths):
-    paths_by_digest = {}
+    node_url = node_url.rstrip("/")
+    digests_by_path = {}
     for path in paths:
         with open(path, "rb") as file:
-            paths_by_digest[compute_digest(file)] = path
+            digests_by_path[path] = compute_digest(file)
+    paths_by_digest = {digest: path for path, digest in digests_by_path.items()}
 
     query = json.dumps({"digests": list(paths_by_digest)}).encode()
     with send_request("POST", f"{node_url}/v1/find-missing", query) as response:
@@ -41,7 +43,7 @@ def main(node_url, *paths):
             send_request("PUT", f"{node_url}/cas/{digest}", file).close()
     print(f"uploaded {len(missing_digests)} of {len(paths_by_digest)} blobs")
 
-    for digest, path in paths_by_digest.items():
+    for path, digest in digests_by_path.items():
         with send_request("GET", f"{node_url}/cas/{digest}") as response:
             if compute_digest(response) != digest:
                 sys.exit(f"the download of {path} does not match digest={digest}")

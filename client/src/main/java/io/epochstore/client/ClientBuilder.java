@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Configures an {@link EpochstoreClient}. Only the seeds are required. */
@@ -61,7 +62,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Refuses the nodes of any other cluster. By default each thread accepts the first cluster that answers. */
+    /** Refuses the nodes of any other cluster. By default the client accepts the first cluster that answers. */
     public ClientBuilder clusterId(UUID clusterId) {
         this.clusterId = clusterId;
         return this;
@@ -101,7 +102,11 @@ public final class ClientBuilder {
                 ClientConfig.DEFAULT_MAX_CHUNK_COUNT,
                 ClientConfig.DEFAULT_MAX_ARRAY_BYTES / threadCount,
                 null);
+        AtomicReference<@Nullable UUID> sharedClusterId = new AtomicReference<>(clusterId);
         return new EpochstoreClient(new LoopPool(
-                threadCount, config, loop -> new NettyTransport(loop, clusterId, credentials, localAddress)));
+                threadCount,
+                config,
+                loop -> new NettyTransport(loop, clusterId, credentials, localAddress)
+                        .shareClusterId(sharedClusterId)));
     }
 }

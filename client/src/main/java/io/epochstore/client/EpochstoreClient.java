@@ -7,17 +7,19 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread-safe client of an Epochstore cluster. One instance serves a whole process.
@@ -30,6 +32,9 @@ public final class EpochstoreClient implements AutoCloseable {
     private static final Executor BLOCKING_EXECUTOR = Thread::startVirtualThread;
 
     private final LoopPool pool;
+
+    /** The outputs of the ended downloads whose results wait for a write. */
+    private final Set<ClosableOutput> closingOutputs = ConcurrentHashMap.newKeySet();
 
     EpochstoreClient(LoopPool pool) {
         this.pool = pool;
@@ -66,15 +71,21 @@ public final class EpochstoreClient implements AutoCloseable {
                 throw new IOException("not a regular file");
             }
             FileChannel channel = FileChannel.open(file);
+            AtomicReference<@Nullable IOException> readError = new AtomicReference<>();
             try {
                 long size = channel.size();
+                Failed excess = FileSource.findExcessContent(channel, size);
+                if (excess != null) {
+                    throw new OperationFailedException(excess);
+                }
                 // After a success the source closes the channel, once the third copy is sent.
                 return pool.awaitResult(() -> submitOperation(
-                        (loop, callback) ->
-                                loop.client().put(new FileSource(loop.eventLoop(), channel, size), callback),
+                        (loop, callback) -> loop.client()
+                                .put(new FileSource(loop.eventLoop(), channel, size, true, readError::set), callback),
                         EpochstoreClient::requireSaved));
             } catch (IOException | RuntimeException e) {
                 channel.close();
+                throwIfPresent(readError.get());
                 throw e;
             }
         } catch (IOException e) {
@@ -97,20 +108,15 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Downloads a blob and returns its size. {@code file} is replaced only once the whole blob is verified. */
     public long get(Digest digest, Path file) {
-        Path temporaryFile = file.resolveSibling(".epochstore-" + UUID.randomUUID() + ".part");
+        AtomicLong size = new AtomicLong();
         try {
-            try {
-                long size;
-                try (FileChannel channel =
-                        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            TemporaryFiles.replaceEntry(file, temporaryFile -> {
+                try (FileChannel channel = TemporaryFiles.createLockedFile(temporaryFile)) {
                     copyPermissions(file, temporaryFile);
-                    size = get(digest, BlobOutput.fromChannel(channel));
+                    size.set(downloadToChannel(digest, channel));
                 }
-                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-                return size;
-            } finally {
-                Files.deleteIfExists(temporaryFile);
-            }
+            });
+            return size.get();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write file=%s: %s".formatted(file, e), e);
         }
@@ -190,6 +196,7 @@ public final class EpochstoreClient implements AutoCloseable {
     @Override
     public void close() {
         pool.close();
+        closingOutputs.forEach(output -> output.closeOutput().complete(null));
     }
 
     private <R, T> CompletableFuture<T> submitOperation(
@@ -201,13 +208,47 @@ public final class EpochstoreClient implements AutoCloseable {
         }
     }
 
+    /** Completes only once {@code output} is no longer in use, or this client is closed, since the caller may reuse it. */
     private CompletableFuture<Long> submitDownload(Digest digest, BlobOutput output, boolean canRestart) {
-        return submitOperation(
+        ClosableOutput closableOutput = new ClosableOutput(output);
+        CompletableFuture<Long> download = submitOperation(
                 (loop, callback) -> {
-                    var sink = new BlockingSink(loop.eventLoop(), BLOCKING_EXECUTOR, output, canRestart);
+                    var sink = new BlockingSink(loop.eventLoop(), BLOCKING_EXECUTOR, closableOutput, canRestart);
                     loop.client().stream(digest, 0, Long.MAX_VALUE, sink, callback);
                 },
                 (GetResult result) -> requireFound(digest, result).size());
+        return download.handle((_, _) -> closableOutput)
+                .thenCompose(this::closeOutput)
+                .thenCompose(_ -> download);
+    }
+
+    private CompletableFuture<Void> closeOutput(ClosableOutput output) {
+        closingOutputs.add(output);
+        return output.closeOutput().thenRun(() -> closingOutputs.remove(output));
+    }
+
+    private long downloadToChannel(Digest digest, FileChannel channel) throws IOException {
+        AtomicReference<@Nullable IOException> writeError = new AtomicReference<>();
+        try {
+            return get(digest, (offset, content) -> {
+                try {
+                    BlobOutput.fromChannel(channel).writeContent(offset, content);
+                } catch (IOException e) {
+                    writeError.set(e);
+                    throw e;
+                }
+            });
+        } catch (OperationFailedException e) {
+            throwIfPresent(writeError.get());
+            throw e;
+        }
+    }
+
+    /** The protocol reports a local file error as unavailability. */
+    private static void throwIfPresent(@Nullable IOException fileError) throws IOException {
+        if (fileError != null) {
+            throw fileError;
+        }
     }
 
     /** The replacement of a private file must not become readable by others. */

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +21,18 @@ public final class FileSource implements BlobSource {
     private final EventLoop loop;
     private final FileChannel channel;
     private final long size;
+    private final boolean isWholeFile;
+    private final Consumer<IOException> errorListener;
 
     public FileSource(EventLoop loop, FileChannel channel, long size) {
+        this(loop, channel, size, false, _ -> {});
+    }
+
+    /** If {@code isWholeFile}, a file that does not end at {@code size} fails with {@code DIGEST_MISMATCH}. */
+    FileSource(
+            EventLoop loop, FileChannel channel, long size, boolean isWholeFile, Consumer<IOException> errorListener) {
+        this.isWholeFile = isWholeFile;
+        this.errorListener = errorListener;
         this.loop = loop;
         this.channel = channel;
         this.size = size;
@@ -58,16 +69,28 @@ public final class FileSource implements BlobSource {
             while (buffer.hasRemaining()) {
                 if (channel.read(buffer, offset + buffer.position()) < 0) {
                     return new Failed(
-                            ErrorCode.INVALID_REQUEST,
+                            isWholeFile ? ErrorCode.DIGEST_MISMATCH : ErrorCode.INVALID_REQUEST,
                             "the file ends at offset=%d, expected size=%d".formatted(offset + buffer.position(), size));
                 }
             }
+            Failed excess = isWholeFile && offset + length == size ? findExcessContent(channel, size) : null;
+            if (excess != null) {
+                return excess;
+            }
             return new ChunkResult.Chunk(new Payload(List.of(content.writerIndex(length))).retain());
         } catch (IOException e) {
+            errorListener.accept(e);
             return new Failed(ErrorCode.UNAVAILABLE, "cannot read the file at offset=%d: %s".formatted(offset, e));
         } finally {
             content.release();
         }
+    }
+
+    /** Returns null unless the file continues after {@code size}, as one that grows, or one of procfs, does. */
+    static @Nullable Failed findExcessContent(FileChannel channel, long size) throws IOException {
+        return channel.read(ByteBuffer.allocate(1), size) < 0
+                ? null
+                : new Failed(ErrorCode.DIGEST_MISMATCH, "the file has content after its initial size=" + size);
     }
 
     private boolean closeChannel() {

@@ -29,6 +29,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,15 +57,7 @@ class EpochstoreClientTest {
 
     @BeforeEach
     void startReplicas() {
-        replicas = IntStream.rangeClosed(1, 3)
-                .mapToObj(id -> new ScriptedReplica(id, () -> map))
-                .toList();
-        for (ScriptedReplica replica : replicas) {
-            String name = "node-" + replica.nodeId;
-            servers.add(RpcServer.start(
-                    serverLoop, new ServerConfig(new UUID(0, 1), name, "127.0.0.1", 0, null, false), replica));
-            endpoints.add(new Endpoint(name, "127.0.0.1", servers.getLast().getPort()));
-        }
+        replicas = startServers(new UUID(0, 1), () -> map, endpoints);
         map = ScriptedReplica.createMap(1, endpoints, ScriptedReplica.createFirstAssignment());
         serverLoop.execute(() -> replicas.forEach(replica -> replica.history.adoptSnapshot(map)));
         client = EpochstoreClient.builder()
@@ -215,5 +209,85 @@ class EpochstoreClientTest {
                     .withMessageContaining("scripted");
             assertThat(failingClient.getSize(digest)).isOne();
         }
+    }
+
+    @Test
+    void allThreadsUseOneClusterAlthoughTheSeedsSpanTwo() {
+        List<Endpoint> otherEndpoints = new ArrayList<>();
+        AtomicReference<ClusterMap> otherMap = new AtomicReference<>();
+        List<ScriptedReplica> otherReplicas = startServers(new UUID(0, 2), otherMap::get, otherEndpoints);
+        otherMap.set(ScriptedReplica.createMap(1, otherEndpoints, ScriptedReplica.createFirstAssignment()));
+        serverLoop.execute(() -> otherReplicas.forEach(replica -> replica.history.adoptSnapshot(otherMap.get())));
+
+        try (EpochstoreClient mixedClient = EpochstoreClient.builder()
+                .seeds(List.of(endpoints.getFirst(), otherEndpoints.getFirst()))
+                .threadCount(16)
+                .timeout(Duration.ofSeconds(30))
+                .build()) {
+            for (int seed = 0; seed < 50; seed++) {
+                byte[] content = createContent(seed, 100);
+                assertThat(mixedClient.get(mixedClient.put(content).digest())).isEqualTo(content);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedDownloadCompletesOnlyAfterItsLastWriteOrAtClose(boolean closesClient) {
+        Digest digest = client.put(createContent(1, 3 * Limits.CHUNK_BYTES)).digest();
+        CompletableFuture<Void> writeStart = new CompletableFuture<>();
+        CompletableFuture<Void> writePermit = new CompletableFuture<>();
+        CompletableFuture<Long> download = client.getAsync(digest, new ByteArrayOutputStream() {
+            @Override
+            public void write(byte[] bytes) {
+                writeStart.complete(null);
+                writePermit.join();
+            }
+        });
+        writeStart.join();
+        try {
+            Failed failure = new Failed(ErrorCode.UNAVAILABLE, "scripted");
+            client.listLoops()
+                    .forEach(loop -> CompletableFuture.runAsync(
+                                    () -> loop.client().abortTransfers(failure), loop.eventLoop())
+                            .join());
+            assertThat(download).failsWithin(Duration.ofMillis(200)).withThrowableOfType(TimeoutException.class);
+
+            if (closesClient) {
+                client.close();
+            } else {
+                writePermit.complete(null);
+            }
+
+            assertThat(download)
+                    .failsWithin(Duration.ofSeconds(20))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(OperationFailedException.class);
+        } finally {
+            writePermit.complete(null);
+        }
+    }
+
+    /** The first file is longer than its reported size, and the second shorter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/proc/version", "/sys/devices/system/cpu/possible"})
+    void putFailsForAFileThatDoesNotEndAtItsSize(Path file) {
+        assertThatThrownBy(() -> client.put(file))
+                .isInstanceOf(OperationFailedException.class)
+                .hasMessageStartingWith("DIGEST_MISMATCH");
+    }
+
+    private List<ScriptedReplica> startServers(
+            UUID clusterId, Supplier<ClusterMap> mapSupplier, List<Endpoint> addedEndpoints) {
+        List<ScriptedReplica> newReplicas = IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> new ScriptedReplica(id, mapSupplier))
+                .toList();
+        for (ScriptedReplica replica : newReplicas) {
+            String name = "node-" + replica.nodeId;
+            servers.add(RpcServer.start(
+                    serverLoop, new ServerConfig(clusterId, name, "127.0.0.1", 0, null, false), replica));
+            addedEndpoints.add(new Endpoint(name, "127.0.0.1", servers.getLast().getPort()));
+        }
+        return newReplicas;
     }
 }

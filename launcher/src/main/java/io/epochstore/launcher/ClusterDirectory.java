@@ -35,6 +35,24 @@ final class ClusterDirectory {
         } catch (IOException e) {
             throw new ToolException("cannot create the directory " + directory, e);
         }
+        if (Files.exists(path.resolve(ClusterManifest.FILE_NAME)) && needsRelocation(ClusterManifest.readFrom(path))) {
+            updateManifest(manifest -> manifest.withDirectory(path));
+        }
+    }
+
+    /**
+     * Whether this directory was copied or moved since its last start. If it has run here with data directories elsewhere, as
+     * release 0.2.0 did after a copy, only those are up to date.
+     */
+    private boolean needsRelocation(ClusterManifest manifest) {
+        Path configFile = getConfigFile(manifest.ledger().getFirst());
+        return !manifest.findDirectory().equals(path)
+                && !(Files.exists(configFile)
+                        && PrivateFiles.readText(configFile).contains("\"" + path.resolve("credentials") + "/"));
+    }
+
+    private Path getConfigFile(ProcessEntry entry) {
+        return path.resolve("config").resolve(entry.processName() + ".conf");
     }
 
     Path getPath() {
@@ -106,7 +124,7 @@ final class ClusterDirectory {
             collectConfigValues(manifest, hostedEntry)
                     .forEach((key, value) -> text.append("%s = \"%s\"\n".formatted(key, value)));
         }
-        Path configFile = path.resolve("config").resolve(entry.processName() + ".conf");
+        Path configFile = getConfigFile(entry);
         PrivateFiles.replaceFile(configFile, text.toString());
         return List.of(entry instanceof ProcessEntry.Node ? "server" : "ledger", "--config", configFile.toString());
     }

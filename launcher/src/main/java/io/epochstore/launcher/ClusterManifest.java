@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -57,6 +58,33 @@ public record ClusterManifest(
         PrivateFiles.replaceFile(
                 directory.resolve(FILE_NAME),
                 Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    /** Returns the cluster's directory as the paths of this manifest name it. */
+    Path findDirectory() {
+        return Path.of(ledger.getFirst().dataDir()).resolveSibling("");
+    }
+
+    /** Moves the paths below {@link #findDirectory} to {@code newDirectory}. */
+    ClusterManifest withDirectory(Path newDirectory) {
+        Path oldDirectory = findDirectory();
+        UnaryOperator<String> relocation = text -> Path.of(text).startsWith(oldDirectory)
+                ? newDirectory.resolve(oldDirectory.relativize(Path.of(text))).toString()
+                : text;
+        return new ClusterManifest(
+                formatVersion,
+                clusterId,
+                adminToken,
+                caFile == null ? null : relocation.apply(caFile),
+                rackCount,
+                initialNodeCount,
+                processOptions,
+                ledger.stream()
+                        .map(member -> member.withDataDir(relocation.apply(member.dataDir())))
+                        .toList(),
+                nodes.stream()
+                        .map(node -> node.withDataDir(relocation.apply(node.dataDir())))
+                        .toList());
     }
 
     /** Returns the ledger members, then the storage nodes. */

@@ -52,6 +52,10 @@ public sealed interface ProcessEntry {
                             listPorts().stream().map(String::valueOf).collect(Collectors.joining(":")));
         }
 
+        Ledger withDataDir(String newDataDir) {
+            return new Ledger(name, pid, adminUrl, rpcAddress, raftAddress, newDataDir);
+        }
+
         Ledger withPid(long newPid) {
             return new Ledger(name, newPid, adminUrl, rpcAddress, raftAddress, dataDir);
         }
@@ -73,6 +77,10 @@ public sealed interface ProcessEntry {
         @Override
         public List<Integer> listPorts() {
             return List.of(httpUrl.getPort(), toEndpoint().port());
+        }
+
+        Node withDataDir(String newDataDir) {
+            return new Node(name, rack, processName, pid, httpUrl, rpcAddress, newDataDir);
         }
 
         Node withPid(long newPid) {

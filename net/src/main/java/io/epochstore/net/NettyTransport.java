@@ -16,8 +16,10 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ public final class NettyTransport implements Transport {
     private final Map<Lane, Map<Endpoint, ClientConnection>> connectionsByLane = new EnumMap<>(Lane.class);
     private final List<ClientConnection> activeConnections = new ArrayList<>();
     private final @Nullable InetSocketAddress localAddress;
-    private @Nullable UUID clusterId;
+    private AtomicReference<@Nullable UUID> clusterId;
     private String clientName = "pid " + ProcessHandle.current().pid();
     private EventLoop.@Nullable Timer sweepTimer;
     private long nextSweepNanos;
@@ -74,7 +76,7 @@ public final class NettyTransport implements Transport {
         this.localAddress = localAddress == null ? null : new InetSocketAddress(localAddress, 0);
         this.loop = loop;
         handshakeLimiter = new HandshakeLimiter(loop);
-        this.clusterId = clusterId;
+        this.clusterId = new AtomicReference<>(clusterId);
         this.credentials = credentials;
         nextFullSweepNanos = loop.readNanos();
     }
@@ -93,7 +95,11 @@ public final class NettyTransport implements Transport {
         ClientConnection connection = connections.get(target);
         if (connection == null || connection.isReplaceable(nowNanos)) {
             var hello = new Handshake.Hello(
-                    clusterId, target.name(), credentials == null ? "" : credentials.getToken(), lane, clientName);
+                    clusterId.get(),
+                    target.name(),
+                    credentials == null ? "" : credentials.getToken(),
+                    lane,
+                    clientName);
             connection = new ClientConnection(loop, this, target, hello, connection);
             connections.put(target, connection);
             connection.connect(credentials);
@@ -110,10 +116,13 @@ public final class NettyTransport implements Transport {
 
     /** Adopts {@code serverClusterId} if no cluster ID is known yet, and returns the one that servers must have. */
     UUID pinClusterId(UUID serverClusterId) {
-        if (clusterId == null) {
-            clusterId = serverClusterId;
-        }
-        return clusterId;
+        return Objects.requireNonNullElse(clusterId.compareAndExchange(null, serverClusterId), serverClusterId);
+    }
+
+    /** Keeps the cluster ID in {@code sharedClusterId}, so that all transports that share it accept one cluster. */
+    public NettyTransport shareClusterId(AtomicReference<@Nullable UUID> sharedClusterId) {
+        clusterId = sharedClusterId;
+        return this;
     }
 
     ProcessVersion getVersion() {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import tools.jackson.core.StreamWriteFeature;
 
 /** Prints a command's result on stdout, as text or JSON. Progress and warnings go to stderr. */
 public final class Output {
@@ -30,10 +31,13 @@ public final class Output {
 
     /** Prints {@code document}, which is anything that Jackson can write, or else its {@code text}. */
     public void printResult(Object document, Supplier<String> text) {
-        System.out.println(
-                isJson
-                        ? Json.MAPPER.valueToTree(document).toPrettyString()
-                        : Formats.escapeLines(text.get().stripTrailing()));
+        if (isJson) {
+            Json.MAPPER
+                    .writerWithDefaultPrettyPrinter()
+                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                    .writeValue(System.out, document);
+        }
+        System.out.println(isJson ? "" : Formats.escapeLines(text.get().stripTrailing()));
     }
 
     /** Prints {@code response} as it was received, or else the text of its value. Warns if it is stale. */

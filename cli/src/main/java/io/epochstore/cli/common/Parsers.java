@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Unit;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ public final class Parsers {
                 .registerConverter(
                         Duration.class, createConverter(text -> Duration.ofNanos(Unit.DURATION.parseValue(text))))
                 .registerConverter(Digest.class, createConverter(text -> Digest.parse(text.strip())))
+                .registerConverter(Path.class, createConverter(PathArguments::parsePath))
                 .registerConverter(UUID.class, createConverter(Parsers::parseUuid))
                 .registerConverter(Endpoint.class, createConverter(Endpoint::parse))
                 .registerConverter(MemberAddress.class, createConverter(MemberAddress::parse));

@@ -5,6 +5,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ final class DigestList {
 
     /** Skips blank lines. Throws {@link IllegalArgumentException} for any other line without a digest. */
     static List<Digest> readDigests(InputStream input) throws IOException {
-        Reader reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+        // This reader turns CR and CRLF into LF.
+        Reader reader = new LineNumberReader(new InputStreamReader(input, StandardCharsets.UTF_8));
         List<Digest> digests = new ArrayList<>();
         StringBuilder line = new StringBuilder();
         boolean hasMoreLines = true;

@@ -3,7 +3,9 @@ package io.epochstore.cli.data;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
+import io.epochstore.cli.common.PathArguments;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.TemporaryFiles;
 import io.epochstore.client.tree.TransferProgress;
 import io.epochstore.client.tree.TreeClient;
 import io.epochstore.client.tree.TreeResult;
@@ -13,7 +15,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,16 +49,19 @@ public final class GetCommand implements Callable<Integer> {
             paramLabel = "PATH",
             description = {
                 "A file, which only the whole, verified blob replaces. Default: stdout.",
-                "For a tree or many digests, a directory. Each blob's file is named by its digest."
+                "For a tree, many digests or with a final /, a directory. Each blob's file is named by its digest."
             })
-    Path outputPath = PutCommand.STANDARD_STREAM;
+    String outputArgument = STDIN_ARGUMENT;
 
     @Option(names = "--tree", description = "Restore what `put --tree` has stored. Files that are correct are skipped.")
     boolean isTree;
 
+    private Path outputPath = PutCommand.STANDARD_STREAM;
+
     @Override
     public Integer call() throws IOException {
-        boolean isStdout = outputPath.equals(PutCommand.STANDARD_STREAM);
+        outputPath = PathArguments.parsePath(outputArgument);
+        boolean isStdout = outputArgument.equals(STDIN_ARGUMENT);
         if (isStdout && isTree) {
             throw new CommandException(ExitCode.USAGE, "--tree needs -o DIR");
         }
@@ -68,6 +72,7 @@ public final class GetCommand implements Callable<Integer> {
         if (isTree && digests.size() != 1) {
             throw new CommandException(ExitCode.USAGE, "--tree takes one digest, not %d".formatted(digests.size()));
         }
+        Runtime.getRuntime().addShutdownHook(new Thread(TemporaryFiles::deleteActiveFiles));
         try (EpochstoreClient client = connection
                 .createBuilder(isTree ? Integer.MAX_VALUE : digests.size())
                 .build()) {
@@ -76,7 +81,10 @@ public final class GetCommand implements Callable<Integer> {
             } else if (isStdout) {
                 OutputStream stdout = new FileOutputStream(FileDescriptor.out);
                 digests.forEach(digest -> client.get(digest, stdout));
-            } else if (arguments.size() > 1 || arguments.contains(STDIN_ARGUMENT) || Files.isDirectory(outputPath)) {
+            } else if (arguments.size() > 1
+                    || arguments.contains(STDIN_ARGUMENT)
+                    || outputArgument.endsWith("/")
+                    || Files.isDirectory(outputPath)) {
                 getFiles(client, digests);
             } else {
                 getFile(client, digests.getFirst());
@@ -122,7 +130,7 @@ public final class GetCommand implements Callable<Integer> {
     }
 
     private void getFile(EpochstoreClient client, Digest digest) throws IOException {
-        long size = downloadToFile(client, digest);
+        long size = OutputFile.downloadBlob(client, digest, outputPath);
         if (output.isJson()) {
             output.printResult(
                     Map.of("digest", digest.toString(), "size", size, "path", outputPath.toString()), () -> "");
@@ -134,19 +142,6 @@ public final class GetCommand implements Callable<Integer> {
             output.printResult(document, () -> "");
         } else {
             TransferDisplay.printSummary(totals, "correct");
-        }
-    }
-
-    /** A device, pipe or symbolic link is written through, since a rename would replace it. */
-    private long downloadToFile(EpochstoreClient client, Digest digest) throws IOException {
-        if (!Files.exists(outputPath, LinkOption.NOFOLLOW_LINKS)) {
-            return client.get(digest, outputPath);
-        }
-        if (Files.isRegularFile(outputPath)) {
-            return client.get(digest, outputPath.toRealPath());
-        }
-        try (OutputStream stream = Files.newOutputStream(outputPath)) {
-            return client.get(digest, stream);
         }
     }
 }

@@ -7,18 +7,20 @@ import io.epochstore.cli.common.Output;
 import io.epochstore.cli.data.SourceCollector.Source;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Evidence;
+import io.epochstore.client.tree.PathEncoding;
 import io.epochstore.client.tree.SavedFile;
 import io.epochstore.client.tree.TransferProgress;
 import io.epochstore.client.tree.TreeClient;
 import io.epochstore.client.tree.TreeResult;
-import io.epochstore.core.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -92,16 +94,19 @@ public final class PutCommand implements Callable<Integer> {
                 TransferDisplay display = new TransferDisplay()) {
             tree = createTreeClient(client, display).putTree(directory);
         }
-        output.printResult(
-                new TransferDisplay.TreeDocument(tree, directory),
-                () -> formatLine(tree.digest(), directory.toString()));
-        if (!output.isJson()) {
+        if (output.isJson()) {
+            output.printResult(new TransferDisplay.TreeDocument(tree, directory), () -> "");
+        } else {
+            System.out.writeBytes(ChecksumLine.formatLine(tree.digest(), directory));
             TransferDisplay.printSummary(tree.totals(), "saved");
         }
     }
 
     private void putFiles(List<Source> sources) {
-        List<FileDocument> documents = new ArrayList<>();
+        if (output.isJson()) {
+            sources.forEach(PutCommand::checkJsonName);
+        }
+        List<SavedFile> reportedFiles = new ArrayList<>();
         Map<Integer, SavedFile> unreportedFiles = new HashMap<>();
         TransferProgress totals;
         try (EpochstoreClient client = createClient(sources.size());
@@ -109,26 +114,41 @@ public final class PutCommand implements Callable<Integer> {
             List<Path> files = sources.stream().map(Source::file).toList();
             // Files complete in any order, and are reported in the order of the arguments.
             totals = createTreeClient(client, display).putFiles(files, (saved, index) -> {
-                synchronized (documents) {
+                synchronized (reportedFiles) {
                     unreportedFiles.put(index, saved);
-                    for (SavedFile next; (next = unreportedFiles.remove(documents.size())) != null; ) {
-                        documents.add(reportFile(sources.get(documents.size()).name(), next, display));
+                    for (SavedFile next; (next = unreportedFiles.remove(reportedFiles.size())) != null; ) {
+                        if (!output.isJson()) {
+                            display.printLine(ChecksumLine.formatLine(
+                                    next.digest(),
+                                    sources.get(reportedFiles.size()).name()));
+                        }
+                        reportedFiles.add(next);
                     }
                 }
             });
         }
         if (output.isJson()) {
+            Iterator<FileDocument> documents = IntStream.range(0, sources.size())
+                    .mapToObj(index -> createDocument(sources.get(index), reportedFiles.get(index)))
+                    .iterator();
             output.printResult(Map.of("files", documents), () -> "");
         } else if (sources.size() != 1) {
             TransferDisplay.printSummary(totals, "saved");
         }
     }
 
-    private FileDocument reportFile(String name, SavedFile saved, TransferDisplay display) {
-        if (!output.isJson()) {
-            display.printLine(formatLine(saved.digest(), name));
+    private static void checkJsonName(Source source) {
+        if (!PathEncoding.isDecodable(source.name())) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    Formats.escapeText("--json cannot report %s: the name is not valid %s"
+                            .formatted(source.name(), PathEncoding.CHARSET)));
         }
-        return new FileDocument(name, saved.digest().toString(), saved.size(), saved.wasAlreadySaved());
+    }
+
+    private static FileDocument createDocument(Source source, SavedFile saved) {
+        return new FileDocument(
+                source.name().toString(), saved.digest().toString(), saved.size(), saved.wasAlreadySaved());
     }
 
     private EpochstoreClient createClient(int fileCount) {
@@ -140,9 +160,5 @@ public final class PutCommand implements Callable<Integer> {
                 .withEvidence(shouldVerify ? Evidence.CONTENT : Evidence.INDEX)
                 .withLargeUploadCount(jobCount)
                 .withProgressListener(display);
-    }
-
-    private static String formatLine(Digest digest, String name) {
-        return digest + "  " + Formats.escapeText(name);
     }
 }

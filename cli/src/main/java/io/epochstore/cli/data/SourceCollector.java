@@ -3,6 +3,7 @@ package io.epochstore.cli.data;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
+import io.epochstore.client.tree.PathEncoding;
 import io.epochstore.core.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,12 +23,20 @@ import java.util.stream.Stream;
  */
 final class SourceCollector {
     /** A regular file, and the name to report it by. */
-    record Source(String name, Path file) {}
+    record Source(Path name, Path file) {}
+
+    /** The heap that a file takes until the command ends, besides two copies of its path. */
+    private static final int BYTES_PER_FILE = 200;
+
+    private static final long MAX_LIST_BYTES = Runtime.getRuntime().maxMemory() / 5 * 3;
 
     private final List<Source> sources = new ArrayList<>();
 
     /** The real paths of the directories from the argument down to the one that is being listed. */
     private final Set<Path> ancestors = new HashSet<>();
+
+    private long listBytes;
+    private int entryCount;
 
     private SourceCollector() {}
 
@@ -63,7 +72,19 @@ final class SourceCollector {
         if (attributes.isDirectory()) {
             collectDirectory(path);
         } else {
-            sources.add(new Source(path.toString(), path));
+            sources.add(new Source(path, path));
+        }
+    }
+
+    private void reserveHeap(Path path) {
+        entryCount++;
+        listBytes += BYTES_PER_FILE + 2L * PathEncoding.getBytes(path).length;
+        if (listBytes > MAX_LIST_BYTES) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "TOO_LARGE",
+                    "a list of more than %d such entries exceeds the heap; store fewer at once, or raise -Xmx in EPOCHSTORE_JAVA_OPTIONS"
+                            .formatted(entryCount - 1));
         }
     }
 
@@ -72,10 +93,14 @@ final class SourceCollector {
         if (!ancestors.add(realPath)) {
             throw createError(directory, "a symbolic link forms a cycle through " + realPath);
         }
-        List<Path> children;
+        List<Path> children = new ArrayList<>();
         try (Stream<Path> stream = Files.list(directory)) {
-            children = stream.sorted().toList();
+            stream.forEach(child -> {
+                reserveHeap(child);
+                children.add(child);
+            });
         }
+        children.sort(null);
         for (Path child : children) {
             collectEntry(child);
         }
@@ -110,7 +135,7 @@ final class SourceCollector {
                 }
                 spool.write(chunk, 0, length);
             }
-            return new Source(name.toString(), spoolFile);
+            return new Source(name, spoolFile);
         }
     }
 }

@@ -45,9 +45,9 @@ final class TransferDisplay implements Consumer<TransferProgress>, AutoCloseable
     }
 
     /** Prints a line of the result on stdout, without mixing it into the bar. */
-    void printLine(String line) {
+    void printLine(byte[] line) {
         bar.clearLine();
-        System.out.println(line);
+        System.out.writeBytes(line);
     }
 
     @Override

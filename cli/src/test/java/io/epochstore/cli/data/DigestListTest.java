@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,5 +29,14 @@ class DigestListTest {
 
     private static List<Digest> parseList(String text) throws IOException {
         return DigestList.readDigests(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    @Test
+    void carriageReturnEndsALine() throws IOException {
+        Digest first = new Digest(1, 2, 3, 4);
+        Digest second = new Digest(5, 6, 7, 8);
+        byte[] input = (first + "  a\r" + second + "\r").getBytes(StandardCharsets.UTF_8);
+
+        assertThat(DigestList.readDigests(new ByteArrayInputStream(input))).containsExactly(first, second);
     }
 }

@@ -7,6 +7,7 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_EXECUTE;
 
+import io.epochstore.client.TemporaryFiles;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import java.io.IOException;
@@ -14,23 +15,19 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe for distinct names. It does not defend against another process that changes the directory meanwhile.
  */
 final class OutputDirectory {
-    private static final Pattern TEMPORARY_NAME = Pattern.compile("\\.epochstore-\\p{XDigit}{16}\\.part");
     private static final Set<PosixFilePermission> DEFAULT_PERMISSIONS = PosixFilePermissions.fromString("rw-rw-rw-");
     private static final Map<PosixFilePermission, PosixFilePermission> EXECUTE_BY_READ_PERMISSION =
             Map.of(GROUP_READ, GROUP_EXECUTE, OTHERS_READ, OTHERS_EXECUTE);
@@ -54,10 +50,6 @@ final class OutputDirectory {
     /** Fills a new file. */
     interface ContentWriter {
         void writeContent(FileChannel channel) throws IOException;
-    }
-
-    private interface EntryCreator {
-        void createEntry(Path temporaryPath) throws IOException;
     }
 
     private final Path path;
@@ -88,7 +80,15 @@ final class OutputDirectory {
         if (attributes != null) {
             Files.delete(child);
         }
-        return new OutputDirectory(Files.createDirectory(child), true);
+        try {
+            return new OutputDirectory(Files.createDirectory(child), true);
+        } catch (FileAlreadyExistsException e) {
+            // Another restore may have created it.
+            if (!Files.isDirectory(child, NOFOLLOW_LINKS)) {
+                throw e;
+            }
+            return openExisting(child);
+        }
     }
 
     Path resolveName(String name) throws IOException {
@@ -119,10 +119,8 @@ final class OutputDirectory {
         PosixFileAttributes attributes = findAttributes(child);
         Set<PosixFilePermission> permissions = computePermissions(attributes, isExecutable);
         replaceEntry(child, attributes, temporaryPath -> {
-            try (FileChannel channel = FileChannel.open(
-                    temporaryPath,
-                    Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-                    PosixFilePermissions.asFileAttribute(permissions))) {
+            try (FileChannel channel =
+                    TemporaryFiles.createLockedFile(temporaryPath, PosixFilePermissions.asFileAttribute(permissions))) {
                 writer.writeContent(channel);
             }
         });
@@ -138,21 +136,13 @@ final class OutputDirectory {
         }
     }
 
-    private void replaceEntry(Path child, @Nullable PosixFileAttributes oldAttributes, EntryCreator creator)
+    private void replaceEntry(
+            Path child, @Nullable PosixFileAttributes oldAttributes, TemporaryFiles.EntryCreator creator)
             throws IOException {
         if (oldAttributes != null && oldAttributes.isDirectory()) {
             throw new FileSystemException(child.toString(), null, "a restore replaces no directory; remove it first");
         }
-        Path temporaryPath = path.resolve(".epochstore-"
-                + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + ".part");
-        try {
-            creator.createEntry(temporaryPath);
-            // This is rename(2), which fails if the target has become a directory.
-            Files.move(temporaryPath, child, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException | RuntimeException e) {
-            Files.deleteIfExists(temporaryPath);
-            throw e;
-        }
+        TemporaryFiles.replaceEntry(child, creator);
     }
 
     private @Nullable PosixFileAttributes findAttributes(Path child) throws IOException {
@@ -168,12 +158,7 @@ final class OutputDirectory {
         boolean isEmpty = true;
         try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
             for (Path child : children) {
-                if (TEMPORARY_NAME.matcher(child.getFileName().toString()).matches()
-                        && !Files.isDirectory(child, NOFOLLOW_LINKS)) {
-                    Files.deleteIfExists(child);
-                } else {
-                    isEmpty = false;
-                }
+                isEmpty &= TemporaryFiles.deleteIfAbandoned(child);
             }
         } catch (DirectoryIteratorException e) {
             throw e.getCause();

@@ -85,7 +85,7 @@ record SourceDirectory(
     private static String decodeLinkTarget(Path link) throws IOException {
         Path target = Files.readSymbolicLink(link);
         try {
-            target.forEach(SourceDirectory::checkDecoding);
+            checkDecoding(target);
         } catch (IllegalArgumentException e) {
             throw new InvalidTreeException("cannot store the target of " + link, e);
         }
@@ -93,11 +93,9 @@ record SourceDirectory(
     }
 
     /** A file name is any bytes, but the format needs Unicode. Decoding replaces what is not valid. */
-    private static void checkDecoding(Path component) {
-        String text = component.toString();
-        if (text.contains("\uFFFD")
-                && !component.equals(component.getFileSystem().getPath(text))) {
-            throw new InvalidPathException(text, "the name is not valid UTF-8");
+    private static void checkDecoding(Path path) {
+        if (!PathEncoding.isDecodable(path)) {
+            throw new InvalidPathException(path.toString(), "the name is not valid UTF-8");
         }
     }
 

@@ -3,7 +3,6 @@ package io.epochstore.client.tree;
 import io.epochstore.core.process.CFunction;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.charset.Charset;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -22,16 +21,20 @@ final class SymbolicLinks {
         } catch (InvalidPathException e) {
             throw new FileSystemException(link.toString(), target, "the locale cannot encode the link's target");
         }
-        // The text of a path with undecodable bytes would name another file.
-        boolean isLinkDecodable = link.toString().indexOf('\uFFFD') < 0;
-        if (targetPath.toString().equals(target) || !isLinkDecodable || !SYMLINK.isSupported()) {
+        if (targetPath.toString().equals(target)) {
             Files.createSymbolicLink(link, targetPath);
             return;
         }
-        Charset charset = Charset.forName(System.getProperty("native.encoding"));
+        // The text of a path with undecodable bytes would name another file.
+        if (!SYMLINK.isSupported() || !PathEncoding.isDecodable(link)) {
+            throw new FileSystemException(
+                    link.toString(), target, "cannot create a link with the exact slashes of this target here");
+        }
         try (Arena arena = Arena.ofConfined()) {
-            long targetAddress = arena.allocateFrom(target, charset).address();
-            long linkAddress = arena.allocateFrom(link.toString(), charset).address();
+            long targetAddress =
+                    arena.allocateFrom(target, PathEncoding.CHARSET).address();
+            long linkAddress =
+                    arena.allocateFrom(link.toString(), PathEncoding.CHARSET).address();
             int result = SYMLINK.call(targetAddress, linkAddress, 0, 0, 0);
             if (result < 0) {
                 throw new FileSystemException(link.toString(), target, "symlink failed with errno=" + -result);

@@ -23,15 +23,16 @@ class ArchitectureTest {
             .importPackages("io.epochstore");
 
     /** The classes that connect protocol logic to real clocks, threads, sockets and files. */
-    private static final Pattern ADAPTER_CLASSES = Pattern.compile(String.join(
-            "|",
-            "io\\.epochstore\\.core\\.process\\.ThreadPriority.*",
-            "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
-            "io\\.epochstore\\.node\\.(process|gateway)\\..*",
-            "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",
-            "io\\.epochstore\\.node\\.cache\\.store\\.EntryFiles",
-            "io\\.epochstore\\.store\\.(disk\\.|LocalStore).*",
-            "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource|BlobOutput|tree\\.).*"));
+    private static final Pattern ADAPTER_CLASSES = Pattern.compile(
+            String.join(
+                    "|",
+                    "io\\.epochstore\\.core\\.process\\.ThreadPriority.*",
+                    "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
+                    "io\\.epochstore\\.node\\.(process|gateway)\\..*",
+                    "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",
+                    "io\\.epochstore\\.node\\.cache\\.store\\.EntryFiles",
+                    "io\\.epochstore\\.store\\.(disk\\.|LocalStore).*",
+                    "io\\.epochstore\\.client\\.(EpochstoreClient|LoopPool|FileSource|TemporaryFiles|ClosableOutput|BlobOutput|tree\\.).*"));
 
     private static final Pattern NONDETERMINISTIC_MEMBERS = Pattern.compile(String.join(
             "|",

@@ -257,18 +257,23 @@ class TreeCommandsTest {
         ClusterManifest manifest = FIXTURE.getCluster().getManifest();
         Path savedFile = writeRandomFile("saved", 100);
         Path newFile = writeRandomFile("new", 3_000_000);
+        Path identicalFile = Files.copy(newFile, source.resolve("identical"));
         FIXTURE.getClient().put(savedFile);
         ProcessBuilder example = Commands.createProgram(
                 "python3",
                 Commands.CHECKOUT.resolve("example/python/store_and_fetch.py"),
-                manifest.nodes().getFirst().httpUrl(),
+                manifest.nodes().getFirst().httpUrl() + "/",
                 savedFile,
-                newFile);
+                newFile,
+                identicalFile);
         example.environment().put("EPOCHSTORE_CA_FILE", manifest.caFile());
         example.environment().put("EPOCHSTORE_TOKEN", manifest.adminToken());
 
         assertThat(Commands.runProcess(example).assertSuccess().stdout())
-                .contains("uploaded 1 of 2 blobs", Digest.compute(Files.readAllBytes(newFile)) + "  " + newFile);
+                .contains(
+                        "uploaded 1 of 2 blobs",
+                        Digest.compute(Files.readAllBytes(newFile)) + "  " + newFile,
+                        "  " + identicalFile);
     }
 
     private Path writeRandomFile(String name, int size) throws IOException {

@@ -1,0 +1,70 @@
+package io.epochstore.cli.data;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.Digest;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Downloads one blob to the path that the user has named, which may be a link, a device or an open descriptor. */
+final class OutputFile {
+    /** The limit of Linux. */
+    private static final int MAX_LINK_COUNT = 40;
+
+    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/proc/\\d+(/task/\\d+)?/fd/\\d+");
+
+    private OutputFile() {}
+
+    /** Returns the blob's size. Only a regular file is replaced; a link keeps its target, which need not exist. */
+    static long downloadBlob(EpochstoreClient client, Digest digest, Path outputPath) throws IOException {
+        Path path = outputPath;
+        for (int linkCount = 0; Files.isSymbolicLink(path); linkCount++) {
+            if (linkCount == MAX_LINK_COUNT) {
+                throw new FileSystemException(outputPath.toString(), null, "too many levels of symbolic links");
+            }
+            Path link = path.resolveSibling(".").toRealPath().resolve(path.getFileName());
+            if (DESCRIPTOR_PATH.matcher(link.toString()).matches()) {
+                return downloadToDescriptor(client, digest, link);
+            }
+            path = link.resolveSibling(Files.readSymbolicLink(link));
+        }
+        if (!Files.exists(path) || Files.isRegularFile(path)) {
+            return client.get(digest, path);
+        }
+        return streamBlob(client, digest, path, StandardOpenOption.WRITE);
+    }
+
+    /** The file behind a descriptor has other content, and its owner keeps writing to it. */
+    private static long downloadToDescriptor(EpochstoreClient client, Digest digest, Path link) throws IOException {
+        // The link's mode is that of the descriptor. One that the caller has not opened may be a file of the JDK.
+        if (!Files.getPosixFilePermissions(link, LinkOption.NOFOLLOW_LINKS).contains(PosixFilePermission.OWNER_WRITE)) {
+            throw new FileSystemException(link.toString(), null, "the descriptor is not open for writing");
+        }
+        Path ownDescriptors = Path.of("/proc/self/fd").toRealPath();
+        FileDescriptor descriptor = Map.of(
+                        ownDescriptors.resolve("1"),
+                        FileDescriptor.out,
+                        ownDescriptors.resolve("2"),
+                        FileDescriptor.err)
+                .get(link);
+        return descriptor != null
+                ? client.get(digest, new FileOutputStream(descriptor))
+                : streamBlob(client, digest, link, StandardOpenOption.APPEND);
+    }
+
+    private static long streamBlob(EpochstoreClient client, Digest digest, Path path, StandardOpenOption mode)
+            throws IOException {
+        try (OutputStream stream = Files.newOutputStream(path, mode)) {
+            return client.get(digest, stream);
+        }
+    }
+}
