@@ -90,6 +90,12 @@ public interface BlobStore {
     Upload beginUpload(Digest digest, long size);
 
     /**
+     * Records that the store had no space for a blob of {@code size} bytes that its peers hold. It reports no free space until such a
+     * blob fits or a partition is released.
+     */
+    void requireSpace(long size);
+
+    /**
      * Runs {@code callback} once every append and commit that was ordered before this call has completed: it is durable and
      * indexed, or it has failed. Costs no disk access if there is none.
      */
@@ -125,8 +131,11 @@ public interface BlobStore {
     /** Returns the partitions that have a blob or a cursor, in ascending order. */
     List<PartitionUsage> listPartitionUsage();
 
-    /** Returns up to {@code maxCount} copies that were found corrupt or unreadable. Storing one again repairs it. */
-    List<LogPage.Entry> listDamagedCopies(int maxCount);
+    /**
+     * Returns up to {@code maxCount} of the copies that were found corrupt or unreadable, from {@code offset} in the order of partition
+     * and age. Storing one again repairs it.
+     */
+    List<LogPage.Entry> listDamagedCopies(long offset, int maxCount);
 
     /** Returns the partitions that have a damaged copy, in ascending order. */
     List<Integer> listDamagedPartitions();

@@ -64,7 +64,8 @@ final class CommitQueue {
         } else if (pending != null || queuedBytes >= context.options().maxQueuedBytes()) {
             callback.accept(WriteResult.OVERLOADED);
         } else if (context.index().isPartitionFull(write.digest)
-                || (write.source instanceof Write.Append && !context.space().tryReserve(write.getRecordBytes()))) {
+                || (write.source instanceof Write.Append
+                        && !context.tryReserve(write.digest, write.getRecordBytes()))) {
             callback.accept(WriteResult.NO_SPACE);
         } else {
             pendingWrites.put(write.digest, write);

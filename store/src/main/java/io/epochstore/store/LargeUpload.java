@@ -81,7 +81,7 @@ final class LargeUpload implements BlobStore.Upload {
         openUploads.add(this);
         if (status != WriteResult.OK) {
             fail(status);
-        } else if (context.space().tryReserve(RecordFormat.countDiskBytes(size))) {
+        } else if (context.tryReserve(digest, RecordFormat.countDiskBytes(size))) {
             reservedBytes = RecordFormat.countDiskBytes(size);
         } else {
             fail(WriteResult.NO_SPACE);

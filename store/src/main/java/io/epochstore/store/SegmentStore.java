@@ -279,6 +279,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public void requireSpace(long size) {
+        context.space().requireBytes(RecordFormat.countDiskBytes(size));
+    }
+
+    @Override
     public void awaitWrites(Runnable callback) {
         duplicateFilter.awaitWrites(callback);
     }
@@ -313,6 +318,7 @@ public final class SegmentStore implements BlobStore {
         PartitionLog log = index.releasePartition(partition);
         if (log != null) {
             reclaimer.addReleasedLog(log);
+            context.space().recordRelease();
             saveCheckpoint();
         }
     }
@@ -323,8 +329,8 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public List<LogPage.Entry> listDamagedCopies(int maxCount) {
-        return index.listDamagedCopies(maxCount).stream()
+    public List<LogPage.Entry> listDamagedCopies(long offset, int maxCount) {
+        return index.listDamagedCopies(offset, maxCount).stream()
                 .map(copy -> new LogPage.Entry(copy.digest(), copy.size()))
                 .toList();
     }

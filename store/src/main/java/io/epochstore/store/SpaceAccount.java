@@ -2,11 +2,15 @@ package io.epochstore.store;
 
 import io.epochstore.core.Limits;
 import io.epochstore.store.format.RecordFormat;
+import java.util.function.BooleanSupplier;
 
 /** How much disk space the blobs take, and how much more they may. */
 final class SpaceAccount {
     /** From this fraction of its limit on, the index bounds the free space, so that the ledger sees the node fill up. */
     private static final double INDEX_THRESHOLD_FRACTION = 0.85;
+
+    /** With more than this fraction free, the refusal of a large blob says more about the blob than about the disk. */
+    private static final double NEARLY_FULL_FRACTION = 0.1;
 
     private final StoreOptions options;
     private long allocatedBytes;
@@ -19,31 +23,58 @@ final class SpaceAccount {
 
     private long availableBytesAtRefusal;
 
+    /** The store is full while less than this is available, even if smaller blobs fit. */
+    private long requiredBytes;
+
     SpaceAccount(StoreOptions options) {
         this.options = options;
     }
 
-    /** Returns 0 from the refusal of a small blob until more space is available. */
+    /** Returns 0 from the refusal of a small blob until more space is available, and while a large blob lacks space. */
     long getFreeBytes() {
         long availableBytes = getAvailableBytes();
-        return availableBytes <= availableBytesAtRefusal ? 0 : availableBytes;
+        return availableBytes <= availableBytesAtRefusal || availableBytes < requiredBytes ? 0 : availableBytes;
     }
 
     long getAllocatedAndReservedBytes() {
         return allocatedBytes + reservedBytes;
     }
 
-    boolean tryReserve(long byteCount) {
+    /**
+     * A write with {@code replacesDamagedCopy} frees as much as it takes. It may therefore use the half of the reserve that one
+     * compaction does not need.
+     */
+    boolean tryReserve(long byteCount, BooleanSupplier replacesDamagedCopy) {
         long availableBytes = getAvailableBytes();
+        if (availableBytes >= requiredBytes) {
+            requiredBytes = 0;
+        }
         if (byteCount <= availableBytes) {
             reservedBytes += byteCount;
             availableBytesAtRefusal = 0;
             return true;
         }
+        if (replacesDamagedCopy.getAsBoolean()
+                && byteCount <= getLimitBytes() + options.getReserveBytes() / 2 - getAllocatedAndReservedBytes()) {
+            reservedBytes += byteCount;
+            return true;
+        }
         if (byteCount <= RecordFormat.countDiskBytes(Limits.CHUNK_BYTES)) {
             availableBytesAtRefusal = availableBytes;
+        } else {
+            requireBytes(Math.min(byteCount, getNearlyFullBytes()));
         }
         return false;
+    }
+
+    /** Makes the store full until {@code byteCount} is available. */
+    void requireBytes(long byteCount) {
+        requiredBytes = Math.max(requiredBytes, byteCount);
+    }
+
+    /** The blob that did not fit may belong to the released partition. If not, sync requires its space again. */
+    void recordRelease() {
+        requiredBytes = Math.min(requiredBytes, getNearlyFullBytes());
     }
 
     void cancelReservation(long byteCount) {
@@ -75,7 +106,15 @@ final class SpaceAccount {
     }
 
     private long getAvailableBytes() {
+        return Math.max(0, getLimitBytes() - getAllocatedAndReservedBytes());
+    }
+
+    private long getNearlyFullBytes() {
+        return (long) (NEARLY_FULL_FRACTION * (double) getLimitBytes());
+    }
+
+    private long getLimitBytes() {
         long limitBytes = Math.min(options.capacityBytes(), fileSystemLimitBytes - options.getReserveBytes());
-        return Math.max(0, Math.min(limitBytes, indexCapacityBytes) - getAllocatedAndReservedBytes());
+        return Math.min(limitBytes, indexCapacityBytes);
     }
 }

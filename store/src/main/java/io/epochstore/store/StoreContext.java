@@ -1,10 +1,12 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.BlobIndex;
+import io.epochstore.store.index.CopyState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,5 +50,10 @@ record StoreContext(
     void clearDamage(Copy copy) {
         LOG.info("digest={} is intact again in file={}", copy.digest(), copy.getFileName());
         index.clearDamage(copy);
+    }
+
+    /** Reserves {@code byteCount} for a new copy of {@code digest}, and returns whether there was space. */
+    boolean tryReserve(Digest digest, long byteCount) {
+        return space.tryReserve(byteCount, () -> index.getCopyState(digest) == CopyState.DAMAGED);
     }
 }

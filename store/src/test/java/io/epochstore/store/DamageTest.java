@@ -41,7 +41,7 @@ final class DamageTest {
         fixture.runForSeconds(5);
         fixture.restartAfterPowerLoss();
 
-        assertThat(fixture.store.listDamagedCopies(9)).containsExactly(new LogPage.Entry(blob.digest(), size));
+        assertThat(fixture.store.listDamagedCopies(0, 9)).containsExactly(new LogPage.Entry(blob.digest(), size));
         assertThat(fixture.readBlob(blob)).isEqualTo(ReadResult.Miss.DAMAGED);
         assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
         assertThat(fixture.isReadable(blob)).isTrue();

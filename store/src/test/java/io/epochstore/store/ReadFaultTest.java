@@ -78,7 +78,7 @@ final class ReadFaultTest {
 
         fixture.disk.clearReadFaults();
         assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DURABLE);
-        assertThat(fixture.store.listDamagedCopies(1)).isEmpty();
+        assertThat(fixture.store.listDamagedCopies(0, 1)).isEmpty();
     }
 
     @Test

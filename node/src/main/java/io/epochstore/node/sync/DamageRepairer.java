@@ -20,7 +20,6 @@ final class DamageRepairer {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_SHIFT = 4;
     private static final int MAX_COPIES_PER_PASS = 1024;
-    private static final int MAX_LISTED_COPIES = 16 * MAX_COPIES_PER_PASS;
 
     private record Backoff(int shift, long duePass) {}
 
@@ -29,6 +28,11 @@ final class DamageRepairer {
     private final UnavailableBlobs unavailableBlobs;
     private final Map<Digest, Backoff> backoffs = new HashMap<>();
     private long passCount;
+
+    /** The part of the store's damaged copies that the last pass listed. It advances with each pass, and wraps around. */
+    private List<LogPage.Entry> window = List.of();
+
+    private long windowOffset;
 
     DamageRepairer(NodeContext context, BlobFetcher fetcher, UnavailableBlobs unavailableBlobs) {
         this.context = context;
@@ -67,17 +71,29 @@ final class DamageRepairer {
     }
 
     private List<LogPage.Entry> listDueCopies() {
-        backoffs.keySet().removeIf(digest -> context.store().getCopyState(digest) != CopyState.DAMAGED);
-        int maxCount = Math.min(backoffs.size() + MAX_COPIES_PER_PASS, MAX_LISTED_COPIES);
-        return context.store().listDamagedCopies(maxCount).stream()
+        // The expiry bounds the map, however many copies are damaged.
+        backoffs.entrySet()
+                .removeIf(entry -> !isDamaged(entry.getKey())
+                        || passCount - entry.getValue().duePass() > 1 << MAX_BACKOFF_SHIFT);
+        windowOffset = window.size() < MAX_COPIES_PER_PASS
+                ? 0
+                : windowOffset
+                        + window.stream()
+                                .filter(copy -> isDamaged(copy.digest()))
+                                .count();
+        window = context.store().listDamagedCopies(windowOffset, MAX_COPIES_PER_PASS);
+        return window.stream()
                 .filter(copy -> {
                     Backoff backoff = backoffs.get(copy.digest());
                     return backoff == null
                             || backoff.duePass() <= passCount
                             || context.store().isDeclaredLost(copy.digest());
                 })
-                .limit(MAX_COPIES_PER_PASS)
                 .toList();
+    }
+
+    private boolean isDamaged(Digest digest) {
+        return context.store().getCopyState(digest) == CopyState.DAMAGED;
     }
 
     private void extendBackoff(Digest digest) {

@@ -87,6 +87,9 @@ final class LargeBlobTransfer {
             if (upload != null) {
                 upload.abort();
             }
+            if (result == WriteResult.NO_SPACE) {
+                route.context().store().requireSpace(entry.size());
+            }
             callback.accept(result);
         }
     }

@@ -10,6 +10,8 @@ import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of damaged copies, their effect on sync reports, and declarations of their loss. */
 class DamagedCopyTest extends SyncTestBase {
@@ -78,17 +80,19 @@ class DamagedCopyTest extends SyncTestBase {
         waitUntil(this::isAbsentEverywhere);
     }
 
-    @Test
-    void irreparableCopiesDoNotDelayTheRepairOfOthers() {
+    @ParameterizedTest
+    @ValueSource(ints = {1100, 17_000})
+    void irreparableCopiesDoNotDelayTheRepairOfOthers(int irreparableCount) {
         network.setMessageFilter((_, _, message) -> message instanceof SyncRequest.PullLogs);
-        List<Digest> digests = appendBlobs(1100, 16, 0);
+        List<Digest> digests = appendBlobs(irreparableCount, 16, 0);
         saveBlob();
         List<String> fileNames = disks.getFirst().listFiles();
         // Fills the active segment, so that the repaired copy goes to a readable file.
         appendBlobs(1, 4096, 0);
         runSeconds(1);
         disks.getFirst().failReads(fileNames::contains);
-        digests.forEach(digest -> stores.getFirst().readBlob(digest, 0, 16, _ -> {}));
+        digests.forEach(digest -> stores.getFirst().verifyBlob(digest, _ -> {}));
+        waitUntil(() -> stores.getFirst().getStatus().damagedBlobCount() >= irreparableCount);
 
         assertFailure(readBlob(0), ErrorCode.DAMAGED_COPY);
 

@@ -237,11 +237,13 @@ public final class BlobIndex {
                 .toList();
     }
 
-    public List<Copy> listDamagedCopies(int maxCount) {
+    public List<Copy> listDamagedCopies(long offset, int maxCount) {
         List<Copy> copies = new ArrayList<>();
-        partitions
-                .values()
-                .forEach(partition -> copies.addAll(partition.log.listDamagedCopies(maxCount - copies.size())));
+        long skipCount = offset;
+        for (Partition partition : partitions.values()) {
+            copies.addAll(partition.log.listDamagedCopies(skipCount, maxCount - copies.size()));
+            skipCount = Math.max(0, skipCount - partition.log.getDamagedCount());
+        }
         return copies;
     }
 

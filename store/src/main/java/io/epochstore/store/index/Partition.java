@@ -87,7 +87,7 @@ public final class Partition {
                 minIncarnation,
                 new TreeMap<>(cursors),
                 List.copyOf(removedSequences),
-                log.listDamagedCopies(MAX_SAVED_DAMAGED_COUNT).stream()
+                log.listDamagedCopies(0, MAX_SAVED_DAMAGED_COUNT).stream()
                         .map(Copy::sequence)
                         .toList());
     }

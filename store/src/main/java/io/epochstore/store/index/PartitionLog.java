@@ -135,10 +135,14 @@ public final class PartitionLog {
         }
     }
 
-    List<Copy> listDamagedCopies(int maxCount) {
-        return damagedCount == 0
+    List<Copy> listDamagedCopies(long offset, int maxCount) {
+        return offset >= damagedCount
                 ? List.of()
-                : damagedEntries.stream().limit(maxCount).mapToObj(entries::get).toList();
+                : damagedEntries.stream()
+                        .skip(offset)
+                        .limit(maxCount)
+                        .mapToObj(entries::get)
+                        .toList();
     }
 
     /** Returns whether the log refuses appends. The margin is for those that are already queued. */
