@@ -58,6 +58,11 @@ public record Assignment(
         return getSyncedEpoch(nodeId) > 0;
     }
 
+    /** Whether the node has copied the partition into its present data directory, in this or an earlier incarnation. */
+    public boolean hasEverSynced(int nodeId) {
+        return isFullHolder(nodeId) || getRetainedEpoch(nodeId) > 0;
+    }
+
     public boolean isDeferred(int nodeId) {
         return deferredNodeIds.contains(nodeId);
     }

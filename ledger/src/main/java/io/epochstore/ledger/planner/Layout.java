@@ -132,6 +132,12 @@ public final class Layout {
         return availableIds.stream().anyMatch(id -> canReceive(partition, id));
     }
 
+    /** Whether the node has space for the blobs of the partition that it lacks. */
+    public boolean canBackfill(int partition, int nodeId) {
+        long heldBytes = observation.getNode(nodeId).contents().latestUsage().getByteCount(partition);
+        return hasSpace(nodeId, getPartitionBytes(partition) - heldBytes);
+    }
+
     boolean canReceive(int partition, int nodeId) {
         return hasSpace(nodeId, getPartitionBytes(partition)) && !isUsed(partition, nodeId);
     }

@@ -61,13 +61,13 @@ final class NodeSelector {
     }
 
     /** Chooses as for a home, so that the writes that the substitute takes are in the right location if repair follows. */
-    int selectSubstitute(int partition, int slot) {
+    int selectSubstitute(int partition, int slot, long requiredBytes) {
         return selectNode(
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 0)),
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 1)),
                 true,
                 _ -> 0,
-                id -> layout.hasSpace(id, 0) && !layout.isUsed(partition, id));
+                id -> layout.hasSpace(id, requiredBytes) && !layout.isUsed(partition, id));
     }
 
     /** Chooses a home for an empty partition whose other homes, so far, are the two peers. */

@@ -30,6 +30,11 @@ final class PlanBuilder {
         return decidedPartitions.get(partition);
     }
 
+    boolean isGateOpen(int partition) {
+        PartitionRecord record = layout.getState().partitionRecords().get(partition);
+        return ReplacementGate.isOpen(layout.getState().map(), record, adoptedEpochs);
+    }
+
     boolean isEmpty() {
         return decidedPartitions.isEmpty();
     }
@@ -42,8 +47,7 @@ final class PlanBuilder {
     void addMove(Move.Kind kind, int partition, int slot, int nodeId) {
         Assignment assignment = layout.getAssignment(partition);
         boolean isReplacement = !assignment.current().contains(nodeId);
-        PartitionRecord record = layout.getState().partitionRecords().get(partition);
-        if (isReplacement && !ReplacementGate.isOpen(layout.getState().map(), record, adoptedEpochs)) {
+        if (isReplacement && !isGateOpen(partition)) {
             isWaitingForGate = true;
         } else if (!isDecided(partition) && !isFull()) {
             moves.add(new Move(kind, partition, assignment.current().startEpoch(), slot, nodeId));

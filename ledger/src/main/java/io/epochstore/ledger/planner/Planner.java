@@ -53,6 +53,7 @@ public final class Planner {
         boolean hasRelocations = new Relocation(layout, selector, plan).planMoves();
         hasRelocations |= new RefillSpread(layout, selector, plan).planMoves();
         new FullNodeRelief(layout, selector, plan).planMoves();
+        new Backfill(layout, selector, plan).planThirdCopies();
         new DrainRedirection(layout, plan).planMoves(random);
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.
         if (!hasRelocations && !MassFailure.isPresent(state.map())) {

@@ -2,14 +2,9 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
-import io.epochstore.core.map.Assignment;
-import io.epochstore.core.map.ClusterMap;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
-import io.epochstore.ledger.state.SafetyCheck;
-import java.util.function.IntPredicate;
 
 /** Keeps a partition writable while members are away or full, and moves no stored data unless fewer than two copies are live. */
 final class Substitution {
@@ -18,14 +13,20 @@ final class Substitution {
     private final Layout layout;
     private final NodeSelector selector;
     private final PlanBuilder plan;
+    private final Backfill backfill;
 
     Substitution(Layout layout, NodeSelector selector, PlanBuilder plan) {
         this.layout = layout;
         this.selector = selector;
         this.plan = plan;
+        backfill = new Backfill(layout, selector, plan);
     }
 
     void planPartition(int partition) {
+        // A replacement may wait for its gate indefinitely, and a backfill needs none.
+        if (!plan.isGateOpen(partition)) {
+            backfill.planUrgentCopy(partition);
+        }
         int absentSlot = findAbsentSlot(partition);
         if (absentSlot != NO_SLOT && !canReturnHome(partition, absentSlot)) {
             replaceMember(partition, absentSlot);
@@ -40,10 +41,7 @@ final class Substitution {
                 addSubstitute(partition, slot);
             }
         }
-        if (!plan.isDecided(partition)
-                && !layout.getAssignment(partition).deferredNodeIds().isEmpty()) {
-            planSubstitutes(partition);
-        }
+        backfill.planUrgentCopy(partition);
     }
 
     /** Returns a slot whose member is not live, or one of two whose members are silent, since two stop all writes. */
@@ -89,55 +87,10 @@ final class Substitution {
 
     /** Returns whether a node can take the slot. */
     private boolean addSubstitute(int partition, int slot) {
-        int substituteId = selector.selectSubstitute(partition, slot);
+        int substituteId = selector.selectSubstitute(partition, slot, 0);
         if (substituteId != NO_NODE) {
             plan.addMove(Move.Kind.SUBSTITUTE, partition, slot, substituteId);
         }
         return substituteId != NO_NODE;
-    }
-
-    /** Orders a substitute's backfill if the partition is short of copies, or if an operation waits for it to settle. */
-    private void planSubstitutes(int partition) {
-        Assignment assignment = layout.getAssignment(partition);
-        // A saved blob that a full home lacks has two other copies, unless one of them is on an absent home.
-        boolean areHomesLive = layout.getState().partitionRecords().get(partition).homeIds().stream()
-                .allMatch(layout::isLive);
-        IntPredicate isCopy = id -> layout.isLive(id) && (areHomesLive || !layout.isFull(id));
-        int copyCount = 0;
-        int deferredSlot = NO_SLOT;
-        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
-            int memberId = layout.getMemberId(partition, slot);
-            int homeId = layout.getHomeId(partition, slot);
-            // A member that is catching up counts: a backfill would not give a second copy any sooner.
-            if (isCopy.test(homeId) || (isCopy.test(memberId) && !assignment.isDeferred(memberId))) {
-                copyCount++;
-            }
-            boolean isHomeAway = !layout.isLive(homeId) || layout.isFull(homeId);
-            if (isHomeAway
-                    && assignment.isDeferred(memberId)
-                    && layout.isAvailable(memberId)
-                    && !layout.isFull(memberId)) {
-                deferredSlot = slot;
-            }
-        }
-        if (deferredSlot != NO_SLOT && (copyCount < SafetyCheck.MIN_LIVE_COPIES || isSettlingAwaited(partition))) {
-            plan.addMove(Move.Kind.BACKFILL, partition, deferredSlot, layout.getMemberId(partition, deferredSlot));
-        }
-    }
-
-    /** Whether a previous set holds up a declared loss, a release, or the drain of a node that has already been replaced. */
-    private boolean isSettlingAwaited(int partition) {
-        ClusterMap map = layout.getState().map();
-        Assignment assignment = layout.getAssignment(partition);
-        if (assignment.formerHolderIds().stream()
-                .map(map::getNode)
-                .anyMatch(node -> node.isRetiring() && !node.isGone())) {
-            return true;
-        }
-        return assignment.previous().stream()
-                .anyMatch(set -> map.hasDeclaredMember(set)
-                        || set.listNodeIds().stream()
-                                .anyMatch(id -> map.getNode(id).state() == NodeState.DRAINING
-                                        && !layout.isUsed(partition, id)));
     }
 }

@@ -37,6 +37,7 @@ final class StallAnalysis {
     private final Advisor advisor;
     private final Map<Blocker.Code, Group> groups = new EnumMap<>(Blocker.Code.class);
     private final List<Blocker> blockers = new ArrayList<>();
+    private boolean isWaitingForBalancer;
 
     StallAnalysis(LedgerState state, ClusterObservation observation, Layout layout) {
         this.state = state;
@@ -47,6 +48,7 @@ final class StallAnalysis {
     }
 
     void checkReceivers(List<Integer> absentNodeIds, boolean needsBalancing) {
+        isWaitingForBalancer = needsBalancing;
         List<Integer> silentIds = absentNodeIds.stream().filter(this::isAbsent).toList();
         if (!silentIds.isEmpty()) {
             addNodes(Blocker.Code.NODE_UNAVAILABLE, silentIds);
@@ -61,7 +63,9 @@ final class StallAnalysis {
         }
     }
 
-    void checkPartitions(List<Integer> partitions, OperationType type) {
+    void checkPartitions(List<Integer> pendingPartitions, OperationType type) {
+        List<Integer> partitions =
+                pendingPartitions.isEmpty() && isWaitingForBalancer ? listSettlingPartitions() : pendingPartitions;
         List<Integer> unresponsiveIds = map.nodes().stream()
                 .filter(node ->
                         node.canJoinSet() && !observation.getNode(node.id()).isResponsive())
@@ -71,9 +75,16 @@ final class StallAnalysis {
         List<Integer> shortageIds = shortage == Blocker.Code.NODE_UNAVAILABLE ? unresponsiveIds : List.of();
         for (int partition : partitions) {
             checkMembers(partition, type);
-            boolean isStranded = (type == OperationType.DRAIN || type == OperationType.RETIRE)
+            // An add or a resume does not wait for a partition that cannot settle.
+            boolean isStranded = type != OperationType.ADD
+                    && type != OperationType.RESUME
+                    && needsEveryMember(partition, type)
                     && map.getAssignment(partition).current().listNodeIds().stream()
-                            .anyMatch(id -> map.getNode(id).state() == NodeState.DRAINING)
+                            .map(map::getNode)
+                            .anyMatch(node -> state.isLost(node)
+                                    || (node.state() == NodeState.DRAINING
+                                            && (type == OperationType.DRAIN || type == OperationType.RETIRE))
+                                    || (node.state() != NodeState.ACTIVE && !node.isLive()))
                     && !layout.hasSpareNode(partition);
             if (isStranded) {
                 addNodes(shortage, shortageIds).partitions().add(partition);
@@ -88,6 +99,29 @@ final class StallAnalysis {
         }
     }
 
+    /** The balancer moves only settled partitions, so an operation that needs more of them waits for these. */
+    private List<Integer> listSettlingPartitions() {
+        return state.partitionIndex()
+                .streamIrregular()
+                .filter(partition -> {
+                    Assignment assignment = map.getAssignment(partition);
+                    return !assignment.isSettled()
+                            && assignment.current().listNodeIds().stream()
+                                    .allMatch(id -> map.getNode(id).isLive() && !assignment.isDeferred(id));
+                })
+                .boxed()
+                .toList();
+    }
+
+    /** A maintenance needs only two members that sync. */
+    private boolean needsEveryMember(int partition, OperationType type) {
+        Assignment assignment = map.getAssignment(partition);
+        long presentCount = assignment.current().listNodeIds().stream()
+                .filter(id -> !isAbsent(id) && !assignment.isDeferred(id))
+                .count();
+        return type != OperationType.MAINTENANCE || presentCount < SafetyCheck.MIN_LIVE_COPIES;
+    }
+
     private void checkMembers(int partition, OperationType type) {
         Assignment assignment = map.getAssignment(partition);
         addPartition(Blocker.Code.NO_COVER, partition, CoverAnalysis.listAwaitedNodeIds(map, observation, assignment));
@@ -97,11 +131,9 @@ final class StallAnalysis {
                 .filter(id ->
                         isAbsent(id) && map.getNode(id).state() == NodeState.ACTIVE && !state.isLost(map.getNode(id)))
                 .toList();
-        long presentCount = memberIds.stream()
-                .filter(id -> !isAbsent(id) && !assignment.isDeferred(id))
-                .count();
-        if (type != OperationType.MAINTENANCE || presentCount < SafetyCheck.MIN_LIVE_COPIES) {
+        if (needsEveryMember(partition, type)) {
             addPartition(Blocker.Code.NODE_UNAVAILABLE, partition, absentIds);
+            checkSubstitutes(partition);
         }
         List<Integer> fullIds = memberIds.stream()
                 .filter(id -> layout.lacksSpace(id)
@@ -115,6 +147,20 @@ final class StallAnalysis {
                             !isAbsent(id) && getContents(id).damagedPartitions().contains(partition))
                     .toList();
             addPartition(Blocker.Code.DAMAGED_COPIES, partition, damagedIds);
+        }
+    }
+
+    /** A substitute syncs only by a backfill, which the planner orders only where the partition fits. */
+    private void checkSubstitutes(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            int memberId = assignment.current().getNodeId(slot);
+            if (assignment.isDeferred(memberId)
+                    && observation.isResponsive(memberId)
+                    && !layout.canBackfill(partition, memberId)
+                    && !layout.hasSpareNode(partition)) {
+                addPartition(Blocker.Code.NO_SPACE, partition, List.of(memberId));
+            }
         }
     }
 

@@ -60,8 +60,7 @@ final class LagDetector {
 
     /** Records that {@code entries} of {@code source} are still missing after a fetch. */
     void recordUnfetchedBlobs(Source source, List<LogPage.Entry> entries) {
-        // A substitute is no live copy, and does not retry a fetch.
-        if (!source.owner.isDeferred() && expectFirstBlob(source, entries, FAILURE_TIMEOUT_NANOS)) {
+        if (expectFirstBlob(source, entries, FAILURE_TIMEOUT_NANOS)) {
             source.lag.recordFailedFetch();
         }
     }

@@ -285,7 +285,7 @@ final class LogPuller {
     private Cursor createCursor(Source source) {
         PartitionSync sync = source.owner;
         LogPosition start =
-                sync.isDeferred() ? LogPosition.START : context.store().getCursor(sync.partition, source.nodeId);
+                sync.isDeferred() ? source.tailCursor : context.store().getCursor(sync.partition, source.nodeId);
         return new Cursor(sync.partition, Objects.requireNonNullElse(source.scanPosition, start), sync.isDeferred());
     }
 
@@ -327,9 +327,11 @@ final class LogPuller {
 
     private void completePage(Source source, LogPages answer, LogPage page, boolean holdsEveryBlob) {
         PartitionSync sync = source.owner;
-        source.hasGap |= !holdsEveryBlob && !sync.isDeferred();
-        if (source.hasGap || sync.isDeferred()) {
+        source.hasGap |= !holdsEveryBlob;
+        if (source.hasGap) {
             source.scanPosition = page.lastPosition();
+        } else if (sync.isDeferred()) {
+            source.tailCursor = page.lastPosition();
         } else {
             context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
         }
@@ -338,7 +340,7 @@ final class LogPuller {
         }
         if (page.isAtEnd() && source.hasGap) {
             scheduleGapRetry(source);
-        } else if (page.isAtEnd() && !sync.isDeferred()) {
+        } else if (page.isAtEnd()) {
             source.gapRetryCount = 0;
             recordEvidence(sync, source.nodeId, answer.incarnation(), answer.epoch());
         }

@@ -5,8 +5,6 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.Payload;
-import io.epochstore.core.map.Assignment;
-import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Blob;
@@ -20,9 +18,7 @@ import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** The source's side of P7: serves the digest logs, behind the fence of P2, and the blobs that they list. */
@@ -33,35 +29,12 @@ final class LogServer {
     /** Bounds how long one answer holds the event loops of both nodes: about 0.7 µs for each entry. */
     private static final int MAX_RESPONSE_ENTRIES = 512;
 
-    private record Follower(int partition, int nodeId) {}
-
     private final NodeContext context;
-    private final AssignedPartitions assignedPartitions;
-
-    /** For each substitute, the end of the log when this node learned of the swap. */
-    private Map<Follower, LogPosition> tailStarts = new HashMap<>();
+    private final TailStarts tailStarts;
 
     LogServer(NodeContext context, AssignedPartitions assignedPartitions) {
         this.context = context;
-        this.assignedPartitions = assignedPartitions;
-        context.view().addListener(this::recordTailStarts);
-    }
-
-    private void recordTailStarts(ClusterMap map) {
-        Map<Follower, LogPosition> newStarts = new HashMap<>();
-        assignedPartitions.forEach(partition -> {
-            Assignment assignment = map.getAssignment(partition);
-            // The log of a node that is being backfilled grows by old blobs, which a substitute must not follow.
-            if (assignment.isFullHolder(context.view().getSelf().id())) {
-                for (int substituteId : assignment.deferredNodeIds()) {
-                    var follower = new Follower(partition, substituteId);
-                    LogPosition start = tailStarts.get(follower);
-                    newStarts.put(
-                            follower, start != null ? start : context.store().getLogEnd(partition));
-                }
-            }
-        });
-        tailStarts = newStarts;
+        tailStarts = new TailStarts(context, assignedPartitions);
     }
 
     void handlePull(PullLogs request, Consumer<Response> responder) {
@@ -88,9 +61,7 @@ final class LogServer {
             }
             LogPosition position = cursor.position();
             if (cursor.isTailOnly() && position.equals(LogPosition.START)) {
-                position = tailStarts.getOrDefault(
-                        new Follower(partition, request.pullerId()),
-                        context.store().getLogEnd(partition));
+                position = tailStarts.getStart(partition, request.pullerId());
             }
             LogPage page = remainingEntries == 0
                     ? new LogPage(List.of(), position, false)

@@ -39,7 +39,10 @@ final class PartitionSync {
         /** Whether a pull, or the fetch of its page, is in progress. */
         boolean isBusy;
 
-        /** The position of a pull that runs ahead of the durable cursor: past a gap, or as a substitute. */
+        /** A substitute's cursor. It is not stored, since it has passed blobs that the node does not hold. */
+        LogPosition tailCursor = LogPosition.START;
+
+        /** The position of a pull that runs ahead of the cursor, past a gap. */
         @Nullable
         LogPosition scanPosition;
 
@@ -138,9 +141,10 @@ final class PartitionSync {
     }
 
     private void updateSources() {
-        // A substitute follows only full holders: the log of any other node grows by old blobs.
+
         List<NodeInfo> peers = sourceNodes.stream()
-                .filter(node -> node.id() != selfId && (!isDeferred() || assignment.isFullHolder(node.id())))
+                .filter(node ->
+                        node.id() != selfId && (!isDeferred() || TailStarts.isTailSource(assignment, node.id())))
                 .toList();
         sources.values()
                 .removeIf(source -> peers.stream()
@@ -214,7 +218,9 @@ final class PartitionSync {
 
     /** Whether the cursor into the log of {@code nodeId} is still of use. */
     boolean needsCursor(int nodeId) {
-        return assignment.isAssignedTo(nodeId) || sources.containsKey(nodeId);
+        return assignment.isAssignedTo(nodeId)
+                || sources.containsKey(nodeId)
+                || TailStarts.isActiveCursor(assignment, nodeId);
     }
 
     int getRank() {

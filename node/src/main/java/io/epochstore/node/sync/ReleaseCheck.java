@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * independent: one that fails is retried, and meanwhile the other members still receive the other blobs.
  */
 final class ReleaseCheck {
-    private static final long TIMEOUT_NANOS = ReleaseConfirmer.MAX_RESPONSE_DELAY_NANOS + TimeUnit.SECONDS.toNanos(2);
+    static final long TIMEOUT_NANOS = ReleaseConfirmer.MAX_RESPONSE_DELAY_NANOS + TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_SHIFT = 4;
 

@@ -11,6 +11,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Everything that moves copies between storage nodes: sync (P7), the repair of damaged copies, and release (P10). */
 public final class SyncService {
@@ -24,6 +25,7 @@ public final class SyncService {
     private final LogAnnouncer announcer;
     private final LagDetector lagDetector;
     private final LogPuller puller;
+    private final MissedWriteForwarder forwarder;
     private final HolderReporter holderReporter;
     private final Releaser releaser;
     private final ReleaseConfirmer confirmer;
@@ -52,6 +54,7 @@ public final class SyncService {
         lagDetector = new LagDetector(context, isReceiving);
         puller = new LogPuller(context, assignedPartitions, fetcher, lagDetector, reportListener);
 
+        forwarder = new MissedWriteForwarder(context, assignedPartitions, fetcher);
         holderReporter = new HolderReporter(context, assignedPartitions);
         releaser = new Releaser(context, holderReporter::invalidateReports);
         confirmer = new ReleaseConfirmer(context, fetcher, urgentVerifier, backgroundVerifier);
@@ -63,6 +66,7 @@ public final class SyncService {
     public void start() {
         announcer.start();
         releaser.start();
+        forwarder.start();
         new LogPoller(context, puller).start();
         new DamageRepairer(context, fetcher, unavailableBlobs).start();
     }
@@ -122,9 +126,14 @@ public final class SyncService {
         return holderReporter.listReports();
     }
 
-    /** Returns the current partitions in which this node has not kept up with its peers for several seconds. */
+    /** Returns the partitions in which this node, or its substitute while it is full, has not kept up with its peers. */
     public List<Integer> listLaggingPartitions() {
-        return lagDetector.listLaggingPartitions(puller.listPartitions());
+        return Stream.concat(
+                        lagDetector.listLaggingPartitions(puller.listPartitions()).stream(),
+                        forwarder.streamPendingPartitions())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns blobs that every reachable holder recently failed to supply. */

@@ -6,6 +6,7 @@ import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.driver.FaultInjector;
 import io.epochstore.simulator.driver.FaultSchedule;
 import io.epochstore.simulator.driver.Mode;
+import io.epochstore.simulator.driver.RepairAudit;
 import io.epochstore.simulator.driver.StatusAudit;
 import io.epochstore.simulator.driver.Target;
 import io.epochstore.simulator.driver.Workload;
@@ -44,9 +45,10 @@ final class RandomRun {
         }
         workload.stop();
 
-        if (environment.drawChance(STATUS_AUDIT_PROBABILITY)) {
+        if (environment.drawChance(STATUS_AUDIT_PROBABILITY) || mode == Mode.FULL_HOMES) {
             injector.endFaults(fault -> !fault.isSteady());
             new StatusAudit(cluster, simulation.checkers, simulation.operator).auditSteadyState(injector::isReachable);
+            new RepairAudit(cluster, simulation.checkers, simulation.operator, injector::isReachable).awaitRepair();
         }
         injector.endFaults(_ -> true);
         simulation.checkers.savedBlobs().countDoubleFailures();

@@ -29,6 +29,17 @@ enum SeededDefect {
             "node.sync.LogServer",
             "context.store().awaitWrites(() -> responder.accept(readPages(",
             "context.loop().execute(() -> responder.accept(readPages("),
+    NO_BACKFILL_FOR_THIRD_COPY("ledger.planner.Planner", "new Backfill(layout, selector, plan).planThirdCopies();", ""),
+    EVERY_LIVE_HOME_IS_A_COPY("ledger.planner.Backfill", ".filter(this::canCatchUp)", ""),
+    NO_BACKFILL_FOR_MAINTENANCE(
+            new SourcePatch("ledger.planner.Backfill", "lacksSecondCopy || isMaintenanceWaiting ||", ""),
+            new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false")),
+    NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL("ledger.status.StallAnalysis", "checkSubstitutes(partition);", ""),
+    TAIL_START_ONLY_IN_MEMORY("node.sync.TailStarts", "!stored.equals(LogPosition.START)", "false"),
+    SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES("node.sync.TailStarts", "|| assignment.isDeferred(nodeId)", ""),
+    SUBSTITUTE_SKIPS_FAILED_FETCH(
+            "node.sync.LogPuller", "|= !holdsEveryBlob", "|= !holdsEveryBlob && !sync.isDeferred()"),
+    REFUSED_WRITES_NOT_FORWARDED("node.sync.SyncService", "forwarder.start();", ""),
     RELEASE_WITHOUT_CONFIRMATION("node.sync.ReleaseCheck", "if (!page.entries().isEmpty())", "if (false)"),
     EPOCH_REPORTED_BEFORE_REGISTRATION(
             "node.membership.LocalView", "return self == null ? 0 : history.getEpoch();", "return history.getEpoch();"),
@@ -79,6 +90,16 @@ enum SeededDefect {
                     case NOT_FOUND_FROM_STALE_MAP -> "two old members answer a reader on the old map";
                     case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes get empty disks";
                     case SETTLING_FROM_ONE_SOURCE -> "a new member pulls only from the member that did not acknowledge";
+                    case EVERY_LIVE_HOME_IS_A_COPY -> "a draining node restarts and a peer crashes";
+                    case NO_BACKFILL_FOR_THIRD_COPY, REFUSED_WRITES_NOT_FORWARDED ->
+                        "the substitutes of two full homes fail in turn";
+                    case NO_BACKFILL_FOR_MAINTENANCE -> "a substitute of two full homes enters maintenance";
+                    case NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL ->
+                        "a substitute enters maintenance while no node has space for a backfill";
+                    case TAIL_START_ONLY_IN_MEMORY ->
+                        "a substitute without space for a backfill gets an empty disk after its sources have restarted";
+                    case SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES, SUBSTITUTE_SKIPS_FAILED_FETCH ->
+                        "a substitute of three full homes misses writes";
                     case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
                     case RELEASE_WITHOUT_CONFIRMATION ->
                         "a former member holds the third copy of a blob that was saved after it left";

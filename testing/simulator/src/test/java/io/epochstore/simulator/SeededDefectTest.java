@@ -26,8 +26,11 @@ class SeededDefectTest {
         @Override
         public Optional<String> apply(Optional<String> scheduleName) {
             if (scheduleName.isPresent()) {
-                String steps = ScriptedSchedule.loadCounterexamples().get(scheduleName.get());
-                return describeViolation("'" + scheduleName.get() + "'", ScriptedSchedule.runSchedule(steps, null));
+                String name = scheduleName.get();
+                String steps = ScriptedSchedule.loadCounterexamples().get(name);
+                return describeViolation(
+                        "'" + name + "'",
+                        steps == null ? RepairSchedule.runSchedule(name) : ScriptedSchedule.runSchedule(steps, null));
             }
             Optional<String> finding = Optional.empty();
             for (int firstSeed = 0; finding.isEmpty() && firstSeed < MAX_SEED_COUNT; firstSeed += BATCH_SEED_COUNT) {

@@ -45,6 +45,10 @@ public enum Invariant {
     UNATTENDED,
     /** Once the faults stop, the cluster converges and serves every request. */
     LIVENESS,
+    /** While faults last and nodes have space, a blob gets its second copy at once, and its third after {@code repair_delay}. */
+    REPAIR,
+    /** While faults last, an operation finishes or names a blocker. */
+    OPERATION_PROGRESS,
     /** A node's synced epoch is true. */
     SYNCED_EPOCH,
     /** No production code throws, and no process ends by itself. */

@@ -103,8 +103,24 @@ public final class FaultSchedule implements ClusterListener {
             }
             case SPLIT_BRAIN -> injector.injectFault(Fault.ISOLATE_REPLICA_SET, member, durationNanos);
             case FORMER_HOLDER -> createFormerHolder(member, durationNanos);
+            case FULL_HOMES -> fillHomes();
             default -> {}
         }
+    }
+
+    /** The partitions of a single full node move to other nodes of its rack. Those of a full rack keep their substitutes. */
+    private void fillHomes() {
+        environment.scheduler.runFor(DRAIN_TIME);
+        List<StorageMachine> homes =
+                environment.pickElements(target.listCurrentMembers(), environment.pickElement(List.of(1, 1, 2, 3)));
+        boolean fillsRack = environment.drawChance(0.7);
+        cluster.listMachines().stream()
+                .filter(machine -> homes.contains(machine)
+                        || (fillsRack
+                                && machine.getRack().equals(homes.getFirst().getRack())))
+                .forEach(machine -> injector.injectFault(
+                        Fault.FULL_DISK, machine, Duration.ofHours(1).toNanos()));
+        workload.startBurst(8, 3000);
     }
 
     private void createFormerHolder(StorageMachine member, long outageNanos) {

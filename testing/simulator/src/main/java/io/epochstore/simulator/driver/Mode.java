@@ -29,6 +29,8 @@ public enum Mode {
     SPLIT_BRAIN(2, Fault.DUPLICATE_PROCESS, Fault.ISOLATE_NODE, Fault.ELECTION),
     /** A node is drained, and then its copies are the last ones that are live or intact. */
     FORMER_HOLDER(2, Fault.CORRUPT_COPIES, Fault.KILL_REPLICA_SET),
+    /** Homes stay full, so that new blobs are only on substitutes, while nodes stop and lose their disks. */
+    FULL_HOMES(2, Fault.KILL_NODE, Fault.DESTROY_MACHINE, Fault.EMPTY_DISK, Fault.CORRUPT_COPIES),
     ALL_DESTRUCTIVE(
             1, Arrays.stream(Fault.values()).filter(Fault::isDestructive).toArray(Fault[]::new));
 
@@ -48,9 +50,14 @@ public enum Mode {
                 .toList());
     }
 
-    /** Returns 4 if the mode needs a node to replace a member with. */
+    /** Returns more than 3 if the mode needs nodes to replace members with. */
     public int getMinNodeCount() {
-        return ReplicaSet.SIZE + (this == SPLIT_BRAIN || this == FORMER_HOLDER ? 1 : 0);
+        return ReplicaSet.SIZE
+                + switch (this) {
+                    case FULL_HOMES -> 2;
+                    case SPLIT_BRAIN, FORMER_HOLDER -> 1;
+                    default -> 0;
+                };
     }
 
     /** Enables only some kinds of fault (swarm testing), since a mix of all of them rarely lets any one develop. */

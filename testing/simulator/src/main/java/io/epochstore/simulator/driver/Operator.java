@@ -63,6 +63,12 @@ public final class Operator {
         return callLeader(LedgerAdmin::describeCluster);
     }
 
+    /** Runs the simulation until the leader has answered. Empty if there is none. */
+    List<OperationStatus> fetchOperations() {
+        return this.<List<OperationStatus>>callLeader(LedgerAdmin::listOperations)
+                .orElse(List.of());
+    }
+
     static List<AdvisedRequest> listAdvice(ClusterStatus view) {
         return view.checks().stream()
                 .flatMap(check -> Stream.ofNullable(check.request()))
