@@ -34,15 +34,22 @@ final class RepairSchedule {
 
     /** The schedules by name. Each concerns partition 0. */
     static final Map<String, Consumer<RepairSchedule>> SCHEDULES = new TreeMap<>(Map.of(
-            "the substitutes of two full homes fail in turn", RepairSchedule::destroySubstitutes,
+            "the substitutes of two full homes fail in turn",
+            schedule -> schedule.destroySubstitutes(2),
+            "the substitute of a full home fails",
+            schedule -> schedule.destroySubstitutes(1),
             "a substitute without space for a backfill gets an empty disk after its sources have restarted",
-                    RepairSchedule::wipeSubstitute,
-            "a substitute of three full homes misses writes", RepairSchedule::missWritesOfSubstitutes,
-            "a draining node restarts and a peer crashes", RepairSchedule::restartDrainingNode,
-            "a substitute of two full homes enters maintenance", schedule -> schedule.maintainSubstitute(true),
+            RepairSchedule::wipeSubstitute,
+            "a substitute of three full homes misses writes",
+            RepairSchedule::missWritesOfSubstitutes,
+            "a draining node restarts and a peer crashes",
+            RepairSchedule::restartDrainingNode,
+            "a substitute of two full homes enters maintenance",
+            schedule -> schedule.maintainSubstitute(true),
             "a substitute enters maintenance while no node has space for a backfill",
-                    schedule -> schedule.maintainSubstitute(false),
-            "a copy is damaged on a home whose file system is full", RepairSchedule::corruptFullHome));
+            schedule -> schedule.maintainSubstitute(false),
+            "a copy is damaged on a home whose file system is full",
+            RepairSchedule::corruptFullHome));
 
     private final Environment environment;
     private final Simulation simulation;
@@ -82,8 +89,8 @@ final class RepairSchedule {
         return RunResult.runScript(1, null, environment -> SCHEDULES.get(name).accept(new RepairSchedule(environment)));
     }
 
-    private void destroySubstitutes() {
-        fillHomes(2);
+    private void destroySubstitutes(int fullHomeCount) {
+        fillHomes(fullHomeCount);
         for (StorageMachine substitute : listSubstitutes()) {
             substitute.destroy();
             environment.scheduler.runFor(Duration.ofNanos(Settings.DEFAULTS.getValue(Setting.REPAIR_DELAY)));

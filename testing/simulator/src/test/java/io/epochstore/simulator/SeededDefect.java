@@ -30,12 +30,20 @@ enum SeededDefect {
             "context.store().awaitWrites(() -> responder.accept(readPages(",
             "context.loop().execute(() -> responder.accept(readPages("),
     NO_BACKFILL_FOR_THIRD_COPY("ledger.planner.Planner", "new Backfill(layout, selector, plan).planThirdCopies();", ""),
+    FAILED_SUBSTITUTE_NOT_REPAIRED(
+            new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false"),
+            new SourcePatch("node.sync.MissedWriteForwarder", "!knownPasses.contains(pass)", "knownPasses.isEmpty()")),
     EVERY_LIVE_HOME_IS_A_COPY("ledger.planner.Backfill", ".filter(this::canCatchUp)", ""),
     NO_BACKFILL_FOR_MAINTENANCE(
             new SourcePatch("ledger.planner.Backfill", "lacksSecondCopy || isMaintenanceWaiting ||", ""),
             new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false")),
     NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL("ledger.status.StallAnalysis", "checkSubstitutes(partition);", ""),
-    TAIL_START_ONLY_IN_MEMORY("node.sync.TailStarts", "!stored.equals(LogPosition.START)", "false"),
+    TAIL_START_ONLY_IN_MEMORY(
+            new SourcePatch("node.sync.TailStarts", "!stored.equals(LogPosition.START)", "false"),
+            new SourcePatch(
+                    "node.sync.MissedWriteForwarder",
+                    "new Pass(partition, current.startEpoch(),",
+                    "new Pass(partition, set.endEpoch(),")),
     SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES("node.sync.TailStarts", "|| assignment.isDeferred(nodeId)", ""),
     SUBSTITUTE_SKIPS_FAILED_FETCH(
             "node.sync.LogPuller", "|= !holdsEveryBlob", "|= !holdsEveryBlob && !sync.isDeferred()"),
@@ -91,8 +99,9 @@ enum SeededDefect {
                     case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes get empty disks";
                     case SETTLING_FROM_ONE_SOURCE -> "a new member pulls only from the member that did not acknowledge";
                     case EVERY_LIVE_HOME_IS_A_COPY -> "a draining node restarts and a peer crashes";
-                    case NO_BACKFILL_FOR_THIRD_COPY, REFUSED_WRITES_NOT_FORWARDED ->
-                        "the substitutes of two full homes fail in turn";
+                    case NO_BACKFILL_FOR_THIRD_COPY -> "a copy is damaged on a home whose file system is full";
+                    case FAILED_SUBSTITUTE_NOT_REPAIRED, REFUSED_WRITES_NOT_FORWARDED ->
+                        "the substitute of a full home fails";
                     case NO_BACKFILL_FOR_MAINTENANCE -> "a substitute of two full homes enters maintenance";
                     case NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL ->
                         "a substitute enters maintenance while no node has space for a backfill";
