@@ -69,7 +69,7 @@ public final class LedgerProcess implements AutoCloseable {
         NettyEventLoop raftLoop = resources.addResource(new NettyEventLoop("ledger-raft", this::reportCrash));
         NettyEventLoop adminLoop = resources.addResource(new NettyEventLoop("ledger-admin", this::reportCrash));
         MemberClient raftClient = new MemberClient(raftLoop, config.createTransport(raftLoop));
-        MemberClient adminClient = new MemberClient(adminLoop, config.createTransport(adminLoop));
+        MemberClient adminClient = raftClient.withTransport(adminLoop, config.createTransport(adminLoop));
         NettyEventLoop witnessLoop = resources.addResource(new NettyEventLoop("ledger-witness", this::reportCrash));
         NodeReports nodeReports =
                 new NodeReports(config.clusterId(), credentials == null ? _ -> false : credentials::isRevoked);

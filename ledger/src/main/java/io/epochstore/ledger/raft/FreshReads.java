@@ -26,6 +26,12 @@ final class FreshReads {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
     private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A request, a heartbeat in progress, an append and a confirmation. */
+    private static final int ROUND_TRIPS_PER_BARRIER = 4;
+
+    /** A read may first wait for the barrier of an earlier one. */
+    private static final int ROUND_TRIPS_PER_READ = 2 * ROUND_TRIPS_PER_BARRIER;
+
     private final RatisReplica replica;
     private final Proposer proposer;
     private final ReplicatedLog log;
@@ -42,7 +48,9 @@ final class FreshReads {
 
     /** See {@link RaftMember#awaitFreshState}. */
     boolean awaitFreshState(Duration timeout) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = System.nanoTime()
+                + timeout.plus(client.getRoundTrip().multipliedBy(ROUND_TRIPS_PER_READ))
+                        .toNanos();
         for (long remaining = timeout.toNanos(); remaining > 0; remaining = deadlineNanos - System.nanoTime()) {
             try {
                 EntryId barrier = leaderBarriers.commitBarrier().get(remaining, TimeUnit.NANOSECONDS);

@@ -1,7 +1,6 @@
 package io.epochstore.ledger.raft;
 
 import io.epochstore.core.message.Majority;
-import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.storage.HistoryArchive;
@@ -35,12 +34,6 @@ final class HistoryHandover {
      * voters.
      */
     static void awaitCopies(MemberClient client, List<Voter> current, List<Voter> next) throws IncompleteException {
-        List<MemberAddress> nextAddresses = next.stream().map(Voter::address).toList();
-        List<MemberAddress> currentAddresses =
-                current.stream().map(Voter::address).toList();
-        if (nextAddresses.containsAll(currentAddresses)) {
-            return;
-        }
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         Set<Long> chunkNumbers = new HashSet<>();
         while (true) {

@@ -12,8 +12,11 @@ import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -137,21 +140,17 @@ final class MembershipChanger {
         }
     }
 
-    /** Ratis refuses a change whose new voters are half or more of the result, so some of those are added first. */
     private void commitVoters(List<Voter> initial, List<Voter> next) throws MembershipException {
         List<Voter> current = initial;
         try {
-            while (!Majority.isMajority(next, current::contains)) {
-                List<Voter> larger = new ArrayList<>(current);
-                next.stream()
-                        .filter(voter -> !larger.contains(voter))
-                        .findFirst()
-                        .ifPresent(larger::add);
-                replica.changeVoters(current, larger);
-                current = larger;
-            }
-            HistoryHandover.awaitCopies(client, current, next);
-            replica.changeVoters(current, next);
+            do {
+                List<Voter> step = planStep(current, next);
+                if (step.size() < current.size()) {
+                    HistoryHandover.awaitCopies(client, current, next);
+                }
+                replica.changeVoters(current, step);
+                current = step;
+            } while (!Set.copyOf(current).equals(Set.copyOf(next)));
             LOG.info(
                     "changed the voters to {}", next.stream().map(Voter::raftId).toList());
         } catch (IOException e) {
@@ -162,5 +161,39 @@ final class MembershipChanger {
                     current.equals(initial) ? kind : Kind.OUTCOME_UNKNOWN,
                     "the change of members did not complete: " + e.getMessage());
         }
+    }
+
+    /**
+     * Returns {@code current} with one address changed: additions first, then the removal of silent members, and the leader's
+     * last. A new Ratis leader leaves a joint configuration before that is committed, which is safe only if every old majority
+     * overlaps every new one.
+     */
+    private List<Voter> planStep(List<Voter> current, List<Voter> next) {
+        List<Voter> step = new ArrayList<>(current);
+        List<Voter> incoming =
+                next.stream().filter(voter -> !current.contains(voter)).toList();
+        List<Voter> outgoing =
+                current.stream().filter(voter -> !next.contains(voter)).toList();
+        if (!incoming.isEmpty()) {
+            Voter added =
+                    Collections.max(incoming, Comparator.comparing(voter -> hasAddress(outgoing, voter.address())));
+            step.removeIf(voter -> voter.address().equals(added.address()));
+            step.add(added);
+        } else if (!outgoing.isEmpty()) {
+            List<Voter> responders = client
+                    .collectStatuses(outgoing.stream().map(Voter::address).toList())
+                    .stream()
+                    .map(MemberStatus::voter)
+                    .toList();
+            step.remove(Collections.min(
+                    outgoing,
+                    Comparator.<Voter, Boolean>comparing(replica.getSelf()::equals)
+                            .thenComparing(responders::contains)));
+        }
+        return step;
+    }
+
+    private static boolean hasAddress(List<Voter> voters, MemberAddress address) {
+        return voters.stream().anyMatch(voter -> voter.address().equals(address));
     }
 }

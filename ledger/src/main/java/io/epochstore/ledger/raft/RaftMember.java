@@ -133,6 +133,7 @@ public final class RaftMember implements Closeable {
     /** Begins the admission. Called once the Raft port serves {@link #createCallHandler}. */
     public void start() {
         startTask(this::superviseRatis);
+        startTask(supervisor::measureRoundTrips);
         startTask(proposer::publishChecksums);
         startTask(() -> {
             admission.admitMember();
@@ -241,7 +242,7 @@ public final class RaftMember implements Closeable {
                 .bytes();
     }
 
-    /** On the leader, adds and removes members in one joint change, if its term and voters are those of {@code expectedStatus}. */
+    /** On the leader, adds and removes members one at a time, if its term and voters are those of {@code expectedStatus}. */
     public void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
             throws MembershipException {
         changer.changeMembers(additions, removedNames, expectedStatus);

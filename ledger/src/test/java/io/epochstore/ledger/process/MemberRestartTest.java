@@ -155,6 +155,30 @@ class MemberRestartTest {
     }
 
     @Test
+    void catchesUpAlthoughTheSnapshotOfTheLeaderIsDamaged() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.stopMembers(3);
+            ledger.wipeMember(3);
+            ledger.advanceEpochs(1, 600);
+            for (int member : new int[] {1, 2}) {
+                while (TestLedger.listSnapshots(ledger.getDirectory(member)).isEmpty()) {
+                    ledger.advanceEpochs(1, 50);
+                }
+                ledger.getEpoch(member);
+                for (Path snapshot : TestLedger.listSnapshots(ledger.getDirectory(member))) {
+                    byte[] bytes = Files.readAllBytes(snapshot);
+                    bytes[bytes.length / 2] ^= 1;
+                    Files.write(snapshot, bytes);
+                }
+            }
+
+            ledger.startMembers(3);
+
+            waitUntil(() -> ledger.sendRequest(3, "GET", "/readyz", "").requireStatus(200));
+        }
+    }
+
+    @Test
     void startsNoLedgerFromEmptyDirectories() throws IOException {
         try (TestLedger ledger = new TestLedger(directory)) {
             ledger.startMembers(1, 2, 3);

@@ -62,6 +62,15 @@ final class CommitGate {
         }
     }
 
+    /** Returns the highest index that a follower other than that of {@code appender} has stored, or -1. */
+    long getMaxOtherMatchIndex(FollowerAppender appender) {
+        return matchIndexes.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(appender))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
+    }
+
     void recordFailure(FollowerAppender appender) {
         decisions.recordFailure(appender.getVoter());
     }

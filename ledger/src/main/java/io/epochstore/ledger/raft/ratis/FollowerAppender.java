@@ -21,12 +21,15 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +54,14 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
     private static final Duration RETRY_DELAY = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(3);
+    private static final Duration WITHHELD_ENTRY_DELAY = Duration.ofMillis(5);
 
     private final RatisRpc rpc;
     private final CommitGate commitGate;
     private final Voter voter;
     private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isFollowerResponding = true;
+    private boolean isEntryWithheld;
     private @Nullable UUID followerStartId;
 
     FollowerAppender(
@@ -90,6 +95,17 @@ final class FollowerAppender extends LogAppenderBase {
     @Override
     public Comparator<Long> getCallIdComparator() {
         return CallId.getComparator();
+    }
+
+    /** Ratis derives the interval from this member's election timeout, which may be longer than the follower's. */
+    @Override
+    public long getHeartbeatWaitTimeMs() {
+        long intervalMillis = RatisSettings.MIN_ELECTION_TIMEOUT.toMillis() / 2;
+        long remainingMillis =
+                intervalMillis - getFollower().getLastRpcResponseTime().elapsedTimeMs();
+        long minSpacingMillis =
+                intervalMillis / 2 - getFollower().getLastHeartbeatSendTime().elapsedTimeMs();
+        return Math.min(super.getHeartbeatWaitTimeMs(), Math.max(remainingMillis, minSpacingMillis));
     }
 
     @Override
@@ -127,6 +143,12 @@ final class FollowerAppender extends LogAppenderBase {
                 LOG.warn("follower={} does not accept entries: {}", getFollowerId(), e.getMessage());
             }
             Thread.sleep(RETRY_DELAY);
+        } catch (RuntimeException e) {
+            if (!isRunning() || getServer().getRaftConf().getPeer(getFollowerId()) != null) {
+                throw e;
+            }
+            LOG.warn("the replication to the joining member={} failed, and is retried", getFollowerId(), e);
+            Thread.sleep(RETRY_DELAY);
         }
     }
 
@@ -143,6 +165,10 @@ final class FollowerAppender extends LogAppenderBase {
             recordResponse(rpc.appendEntries(heartbeat));
         }
         handleReply(request, MemberClient.awaitResult(call));
+        if (isEntryWithheld) {
+            isEntryWithheld = false;
+            Thread.sleep(WITHHELD_ENTRY_DELAY);
+        }
     }
 
     /** Replaces {@link #newAppendEntriesRequest}, which fails for good once a purge has interrupted one of its batches. */
@@ -164,7 +190,8 @@ final class FollowerAppender extends LogAppenderBase {
         long byteCount = 0;
         for (long index = startIndex, endIndex = getRaftLog().getNextIndex(); index < endIndex; index++) {
             LogEntryProto entry = getRaftLog().get(index);
-            if (entry == null) {
+            isEntryWithheld = entry != null && mustWithholdEntry(entry);
+            if (entry == null || isEntryWithheld) {
                 break;
             }
             byteCount += entry.getSerializedSize();
@@ -174,6 +201,25 @@ final class FollowerAppender extends LogAppenderBase {
             entries.add(entry);
         }
         return entries;
+    }
+
+    /**
+     * An outgoing member gets its removal, and later entries, only after another follower. Ratis lets it be no candidate, so
+     * with the longest log it could vote for none after the leader's crash.
+     */
+    private boolean mustWithholdEntry(LogEntryProto entry) {
+        // The log has a configuration just before the server reports it.
+        RaftConfiguration configuration = entry.hasConfigurationEntry()
+                ? LogProtoUtils.toRaftConfiguration(entry)
+                : getServer().getRaftConf();
+        RaftPeer peer = getFollower().getPeer();
+        return configuration.getLogEntryIndex() <= entry.getIndex()
+                && configuration.getPreviousPeers().contains(peer)
+                && !configuration.getCurrentPeers().contains(peer)
+                && entry.getIndex()
+                        > Math.max(
+                                commitGate.getMaxOtherMatchIndex(this),
+                                getRaftLog().getLastCommittedIndex());
     }
 
     /** Returns false if the next heartbeat is due first. */
@@ -218,7 +264,7 @@ final class FollowerAppender extends LogAppenderBase {
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
         Iterator<InstallSnapshotRequestProto> chunks = newInstallSnapshotRequests(
-                        UUID.randomUUID().toString(), snapshot)
+                        UUID.randomUUID().toString(), SnapshotTransfer.verifySnapshot(getServer(), snapshot))
                 .iterator();
         while (chunks.hasNext()) {
             InstallSnapshotReplyProto reply = rpc.installSnapshot(readNextChunk(chunks));

@@ -13,7 +13,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadataFile;
  *
  * <p>Ratis 3.3.1 starts an election without the server's lock (RATIS-2761). The candidate and a handler of another
  * member's call then write one temporary file together, or finish in the wrong order, which leaves a torn file or a
- * forgotten vote. Remove this class with the first release that has the fix.
+ * forgotten vote. {@code ElectionAdapter} takes that lock too. Remove this class with the first release that has the fix.
  */
 final class OrderedMetadataFile implements RaftStorageMetadataFile {
     private final RaftStorageMetadataFile file;

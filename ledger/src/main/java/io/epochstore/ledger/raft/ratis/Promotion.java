@@ -4,7 +4,6 @@ import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * When a joining member becomes a voter. Ratis promotes it by its match index, but P9 counts a member only once it has applied
@@ -19,11 +18,14 @@ final class Promotion {
 
     /**
      * On the member: keeps its election timer from starting until its own log names it as a voter. The leader may promote it
-     * earlier, and Ratis closes a server whose timer expires outside its configuration.
+     * earlier.
      */
     static AppendEntriesRequestProto deferElections(RaftServer server, AppendEntriesRequestProto request)
             throws IOException {
-        return getDivision(server, request).getRaftConf().getPeer(server.getId()) == null
+        return RatisTypes.getDivision(server, request.getServerRequest())
+                                .getRaftConf()
+                                .getPeer(server.getId())
+                        == null
                 ? request.toBuilder().setInitializing(true).build()
                 : request;
     }
@@ -34,7 +36,9 @@ final class Promotion {
         if (!request.getInitializing()) {
             return reply;
         }
-        long appliedIndex = getDivision(server, request).getInfo().getLastAppliedIndex();
+        long appliedIndex = RatisTypes.getDivision(server, request.getServerRequest())
+                .getInfo()
+                .getLastAppliedIndex();
         return reply.toBuilder()
                 .setFollowerCommit(Math.min(reply.getFollowerCommit(), appliedIndex))
                 .build();
@@ -45,11 +49,5 @@ final class Promotion {
         return request.getInitializing()
                 ? Math.min(matchIndex, reply.getFollowerCommit() + MAX_LAG_ENTRIES)
                 : matchIndex;
-    }
-
-    private static RaftServer.Division getDivision(RaftServer server, AppendEntriesRequestProto request)
-            throws IOException {
-        return server.getDivision(
-                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
     }
 }

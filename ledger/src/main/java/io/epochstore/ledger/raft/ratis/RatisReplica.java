@@ -41,8 +41,10 @@ import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One Ratis server with one group, in the ledger's own types. Thread-safe. */
@@ -91,7 +93,8 @@ public final class RatisReplica implements Closeable {
                 .setStateMachine(stateMachine)
                 .build();
         division = server.getDivision(groupId);
-        ElectionTimeouts.installInto(division);
+        ElectionTimeouts.installInto(division, rpc::getRoundTrip);
+        ElectionAdapter.installInto(division);
     }
 
     /** Loads the snapshot and the log. */
@@ -130,6 +133,16 @@ public final class RatisReplica implements Closeable {
     /** Whether this member leads and has committed an entry of its term. */
     public boolean isLeader() {
         return division.getInfo().isLeaderReady();
+    }
+
+    /** Whether this member has won its term, and so keeps the others from starting an election. */
+    boolean isElected() {
+        return division.getInfo().isLeader();
+    }
+
+    /** False for a member that has started outside its configuration, until a leader or candidate counts it as a voter. */
+    boolean isRunning() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
     }
 
     @Nullable

@@ -33,13 +33,13 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +81,10 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         return startId;
     }
 
+    Duration getRoundTrip() {
+        return client.getRoundTrip();
+    }
+
     /** Serves a call of another member. Blocks until the entries or the vote are durable. */
     MemberReply.RatisResult handleCall(RaftServer server, CallRatis call) throws IOException {
         if (!call.raftId().equals(self.raftId())) {
@@ -91,7 +95,8 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
             case REQUEST_VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.message());
                 checkCandidate(request);
-                RequestVoteReplyProto vote = server.requestVote(request);
+                RequestVoteReplyProto vote = ElectionAdapter.requestVote(
+                        RatisTypes.getDivision(server, request.getServerRequest()), request);
                 if (vote.getServerReply().getSuccess()) {
                     candidacyDelay.recordVote(vote.getTerm());
                 }
@@ -111,7 +116,7 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.message());
                 gate.checkLeader(request.getLeaderTerm());
                 synchronized (logWriteLock) {
-                    yield server.installSnapshot(request);
+                    yield SnapshotTransfer.installChunk(server, request);
                 }
             }
         };
@@ -177,6 +182,7 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         checkCandidate(request);
         if (request.getPreVote()) {
             candidacyDelay.checkCandidacy(request.getCandidateTerm());
+            checkLogDurable(request);
             var call = startCall(header, Lane.INTERACTIVE, RatisMethod.REQUEST_VOTE, request, PRE_VOTE_TIMEOUT);
             return RequestVoteReplyProto.parseFrom(
                     MemberClient.awaitResult(call).message());
@@ -190,12 +196,23 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         candidacyDelay.recordVote(term);
     }
 
+    /** A member that has stepped down for a stalled log can often still store a vote, and would be elected again. */
+    private void checkLogDurable(RequestVoteRequestProto request) throws IOException {
+        RaftLog log = getDivision(request).getRaftLog();
+        long durableIndex = Math.max(log.getFlushIndex(), log.getSnapshotIndex());
+        if (durableIndex < log.getNextIndex() - 1) {
+            throw new IOException("the candidate's log is durable only up to index=" + durableIndex);
+        }
+    }
+
+    private RaftServer.Division getDivision(RequestVoteRequestProto request) throws IOException {
+        return RatisTypes.getDivision(Objects.requireNonNull(localServer), request.getServerRequest());
+    }
+
     private synchronized ElectionGate getElectionGate(RequestVoteRequestProto request) throws IOException {
         long term = request.getCandidateTerm();
         if (electionGate == null || electionGate.getTerm() < term) {
-            RaftServer.Division division = Objects.requireNonNull(localServer)
-                    .getDivision(
-                            ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+            RaftServer.Division division = getDivision(request);
             electionGate = new ElectionGate(division, term, self, startId, confirmer);
         } else if (electionGate.getTerm() > term) {
             throw new IOException("the election of term=%d has ended".formatted(term));

@@ -125,15 +125,20 @@ public final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         downloadDirectory = storage.getStorageDir().getTmpDir().toPath();
+        SnapshotFiles.restoreDirectory(storage);
+        SnapshotFiles.deleteDownloads(storage);
         snapshots.init(storage);
         reinitialize();
+        SnapshotFiles.deleteSupersededLog(storage, applied.entry().index());
     }
 
     /** Called when a leader's snapshot is downloaded. Ratis then purges the log, but does not sync the snapshot. */
     @Override
     public void pause() {
         try {
-            RecordFile.syncTree(Objects.requireNonNull(downloadDirectory));
+            Path directory = Objects.requireNonNull(downloadDirectory);
+            SnapshotFiles.verifyDownload(directory);
+            RecordFile.syncTree(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

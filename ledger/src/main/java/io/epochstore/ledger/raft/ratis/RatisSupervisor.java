@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.ratis;
 
+import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
@@ -7,16 +8,16 @@ import io.epochstore.ledger.raft.rpc.VoterSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls for conditions that Ratis does not report. It closes itself after a removal or an internal error, which would
+ * Polls for conditions that Ratis does not report. It closes itself after a leader's removal or an error, which would
  * leave a process that never answers. A leader that cannot write its disk, or reach the storage nodes that it needs, keeps
  * sending heartbeats but commits nothing. And a follower may answer heartbeats but apply nothing.
  */
@@ -33,9 +34,11 @@ public final class RatisSupervisor {
     private final Deque<Long> appliedIndexSamples = new ArrayDeque<>();
     private volatile long earlierAppliedIndex = -1;
     private volatile long leaderSeenNanos = System.nanoTime();
+    private List<MemberAddress> reportedAddresses = List.of();
     private long lastDurableIndex;
     private int stalledPollCount;
     private boolean hasBeenVoter;
+    private boolean isExcluded;
 
     public RatisSupervisor(RatisReplica replica, MemberClient client, BooleanSupplier isConfirmationFailing) {
         this.replica = replica;
@@ -43,12 +46,16 @@ public final class RatisSupervisor {
         this.isConfirmationFailing = isConfirmationFailing;
     }
 
+    /** Returns once Ratis has closed itself, or a leader has removed this member. */
     public void superviseUntilClosed() throws InterruptedException {
         while (replica.isAlive()) {
             if (replica.findLeader() != null) {
                 leaderSeenNanos = System.nanoTime();
+            } else if (hasBeenVoter && isExcludedByLeader()) {
+                isExcluded = true;
+                return;
             }
-            hasBeenVoter |= replica.getVoterSet().isEstablishedVoter(replica.getSelf());
+            hasBeenVoter |= replica.isRunning() && replica.getVoterSet().isEstablishedVoter(replica.getSelf());
             checkProgress();
             sampleAppliedIndex();
             Thread.sleep(POLL_INTERVAL);
@@ -64,23 +71,47 @@ public final class RatisSupervisor {
         return replica.findLeader() != null || System.nanoTime() - leaderSeenNanos < interval.toNanos();
     }
 
-    /**
-     * A removed follower may never receive the configuration without it, so this also asks the other members. Ratis also
-     * closes a joining member whose addition a new leader has overwritten. That one must be restarted, and joins again.
-     */
-    public boolean wasRemoved() {
-        if (!hasBeenVoter) {
-            return false;
+    /** Keeps the estimate of the round trip to the other voters current. Never returns. */
+    public void measureRoundTrips() throws InterruptedException {
+        while (true) {
+            client.measureRoundTrip(listOtherAddresses(replica.getVoterSet()));
+            Thread.sleep(POLL_INTERVAL);
         }
-        VoterSet own = replica.getVoterSet();
-        List<MemberStatus> others = client.collectStatuses(own.voters().stream()
-                .filter(voter -> !voter.equals(replica.getSelf()))
+    }
+
+    /** Called after {@link #superviseUntilClosed}. A leader that removes itself has that configuration in its own log. */
+    public boolean wasRemoved() {
+        return isExcluded
+                || (hasBeenVoter && !replica.getVoterSet().listAllVoters().contains(replica.getSelf()));
+    }
+
+    /**
+     * A removed follower never receives the configuration without it. Only a leader's is final, and one that has this member's
+     * address with another disk is about to swap this one in.
+     */
+    private boolean isExcludedByLeader() {
+        Set<MemberAddress> addresses = new HashSet<>(listOtherAddresses(replica.getVoterSet()));
+        addresses.addAll(reportedAddresses);
+        List<MemberStatus> statuses = client.collectStatuses(addresses);
+        reportedAddresses = statuses.stream()
+                .flatMap(status -> listOtherAddresses(status.voterSet()).stream())
+                .toList();
+        return statuses.stream()
+                .filter(status -> status.isLeader()
+                        && status.voterSet().version() > replica.getVoterSet().version()
+                        && status.lastEntry().compareTo(replica.getLastEntry()) > 0)
+                .anyMatch(status -> status.voterSet().listAllVoters().stream().noneMatch(this::hasOwnAddress));
+    }
+
+    private List<MemberAddress> listOtherAddresses(VoterSet voterSet) {
+        return voterSet.listAllVoters().stream()
+                .filter(voter -> !hasOwnAddress(voter))
                 .map(Voter::address)
-                .toList());
-        VoterSet newest = Stream.concat(Stream.of(own), others.stream().map(MemberStatus::voterSet))
-                .max(Comparator.comparingLong(VoterSet::version))
-                .orElseThrow();
-        return !newest.voters().contains(replica.getSelf());
+                .toList();
+    }
+
+    private boolean hasOwnAddress(Voter voter) {
+        return voter.address().equals(replica.getSelf().address());
     }
 
     private void sampleAppliedIndex() {
@@ -94,7 +125,12 @@ public final class RatisSupervisor {
         long durableIndex = replica.getDurableIndex();
         boolean isDiskStalled =
                 durableIndex == lastDurableIndex && replica.getLastEntry().index() > durableIndex;
-        boolean isStalled = replica.isLeader() && (isDiskStalled || isConfirmationFailing.getAsBoolean());
+        long appliedIndex = replica.getApplied().entry().index();
+        boolean isApplyStalled = !appliedIndexSamples.isEmpty()
+                && appliedIndex == appliedIndexSamples.getLast()
+                && replica.getCommitIndex() > appliedIndex;
+        boolean isStalled =
+                replica.isElected() && (isDiskStalled || isApplyStalled || isConfirmationFailing.getAsBoolean());
         lastDurableIndex = durableIndex;
         stalledPollCount = isStalled ? stalledPollCount + 1 : 0;
         if (stalledPollCount >= MAX_STALLED_POLLS) {

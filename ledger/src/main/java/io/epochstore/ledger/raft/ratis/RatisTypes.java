@@ -4,28 +4,50 @@ import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 
 /** Conversions between Ratis's types and the ledger's own, and access to Ratis's private fields. */
-final class RatisTypes {
+public final class RatisTypes {
 
     private RatisTypes() {}
 
-    static void replaceField(Object target, String fieldName, Object value) {
+    public static void replaceField(Object target, String fieldName, Object value) {
         try {
-            Field field = target.getClass().getDeclaredField(fieldName);
-            field.setAccessible(true);
-            field.set(target, value);
+            openField(target, fieldName).set(target, value);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(
                     "cannot replace the field %s of %s".formatted(fieldName, target.getClass()), e);
         }
+    }
+
+    public static Object readField(Object target, String fieldName) {
+        try {
+            return Objects.requireNonNull(openField(target, fieldName).get(target));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "cannot read the field %s of %s".formatted(fieldName, target.getClass()), e);
+        }
+    }
+
+    private static Field openField(Object target, String fieldName) throws NoSuchFieldException {
+        Field field = target.getClass().getDeclaredField(fieldName);
+        field.setAccessible(true);
+        return field;
+    }
+
+    static RaftServer.Division getDivision(RaftServer server, RaftRpcRequestProto header) throws IOException {
+        return server.getDivision(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
     }
 
     static EntryId toEntryId(TermIndex termIndex) {

@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -42,16 +44,21 @@ final class TornLogTail {
         }
     }
 
+    /** Passes the entries of {@code segment} to {@code consumer}, and returns their count. */
+    static int readSegment(LogSegmentPath segment, Consumer<LogEntryProto> consumer) throws IOException {
+        return LogSegment.readSegmentFile(
+                segment.getPath().toFile(),
+                segment.getStartEnd(),
+                SizeInBytes.valueOf(RatisSettings.MAX_MESSAGE_BYTES),
+                CorruptionPolicy.EXCEPTION,
+                null,
+                consumer);
+    }
+
     private static void truncateSegment(LogSegmentPath segment) throws IOException {
         AtomicInteger intactBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
         try {
-            LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
-                    SizeInBytes.valueOf(RatisSettings.MAX_MESSAGE_BYTES),
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    entry -> intactBytes.addAndGet(countRecordBytes(entry.getSerializedSize())));
+            readSegment(segment, entry -> intactBytes.addAndGet(countRecordBytes(entry.getSerializedSize())));
         } catch (IOException e) {
             if (hasUnwrittenSector(Files.readAllBytes(segment.getPath()), intactBytes.get())) {
                 LOG.warn("dropping an incomplete append at offset={} of {}", intactBytes, segment.getPath());

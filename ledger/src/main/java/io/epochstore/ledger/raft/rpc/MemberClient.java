@@ -30,10 +30,37 @@ public final class MemberClient {
 
     private final EventLoop loop;
     private final Transport transport;
+    private final RoundTripEstimator roundTrips;
 
     public MemberClient(EventLoop loop, Transport transport) {
+        this(loop, transport, new RoundTripEstimator());
+    }
+
+    private MemberClient(EventLoop loop, Transport transport, RoundTripEstimator roundTrips) {
+        this.roundTrips = roundTrips;
         this.loop = loop;
         this.transport = transport;
+    }
+
+    /** Returns a client on another loop that shares this one's round trip. */
+    public MemberClient withTransport(EventLoop otherLoop, Transport otherTransport) {
+        return new MemberClient(otherLoop, otherTransport, roundTrips);
+    }
+
+    /** Every call of a member waits twice this long beyond its timeout. */
+    public Duration getRoundTrip() {
+        return roundTrips.getRoundTrip();
+    }
+
+    /** Takes one sample for {@link #getRoundTrip}. */
+    public void measureRoundTrip(Collection<MemberAddress> targets) {
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<Long>> calls = targets.stream()
+                .map(target -> startStatusCall(target, RoundTripEstimator.MAX_ROUND_TRIP)
+                        .handle((status, _) -> status == null ? 0 : System.nanoTime() - startNanos))
+                .toList();
+        roundTrips.recordSample(
+                calls.stream().mapToLong(CompletableFuture::join).max().orElse(0));
     }
 
     public static <T> T awaitResult(Future<T> future) throws IOException {
@@ -69,20 +96,25 @@ public final class MemberClient {
     public <R extends MemberReply> CompletableFuture<R> startCall(
             MemberAddress target, Lane lane, MemberRequest request, Class<R> replyType, Duration timeout) {
         Request call = new Request.MemberCall(MemberRequest.CODEC.encode(request));
-        return sendRequest(target.getRaftEndpoint(), lane, call, timeout).thenApply(response -> {
-            Object reply = response instanceof Response.MemberResult(NestedValue payload)
-                    ? MemberReply.CODEC.decode(payload)
-                    : response;
-            if (replyType.isInstance(reply)) {
-                return replyType.cast(reply);
-            }
-            String cause = switch (reply) {
-                case Response.Failure failure -> failure.code() + ": " + failure.message();
-                case MemberReply.Failure failure -> failure.message();
-                default -> "unexpected reply " + reply;
-            };
-            throw new CompletionException(new IOException("member %s: %s".formatted(target.name(), cause)));
-        });
+        return sendRequest(
+                        target.getRaftEndpoint(),
+                        lane,
+                        call,
+                        timeout.plus(getRoundTrip().multipliedBy(2)))
+                .thenApply(response -> {
+                    Object reply = response instanceof Response.MemberResult(NestedValue payload)
+                            ? MemberReply.CODEC.decode(payload)
+                            : response;
+                    if (replyType.isInstance(reply)) {
+                        return replyType.cast(reply);
+                    }
+                    String cause = switch (reply) {
+                        case Response.Failure failure -> failure.code() + ": " + failure.message();
+                        case MemberReply.Failure failure -> failure.message();
+                        default -> "unexpected reply " + reply;
+                    };
+                    throw new CompletionException(new IOException("member %s: %s".formatted(target.name(), cause)));
+                });
     }
 
     public <R extends MemberReply> R callMember(
@@ -97,11 +129,13 @@ public final class MemberClient {
 
     public List<MemberStatus> collectStatuses(Collection<MemberAddress> targets, Duration timeout) {
         List<CompletableFuture<Stream<MemberStatus>>> calls = targets.stream()
-                .map(target -> startCall(
-                                target, Lane.INTERACTIVE, new MemberRequest.GetStatus(), MemberStatus.class, timeout)
-                        .thenApply(Stream::of)
-                        .exceptionally(failure -> Stream.empty()))
+                .map(target ->
+                        startStatusCall(target, timeout).thenApply(Stream::of).exceptionally(failure -> Stream.empty()))
                 .toList();
         return calls.stream().flatMap(CompletableFuture::join).toList();
+    }
+
+    private CompletableFuture<MemberStatus> startStatusCall(MemberAddress target, Duration timeout) {
+        return startCall(target, Lane.INTERACTIVE, new MemberRequest.GetStatus(), MemberStatus.class, timeout);
     }
 }

@@ -28,6 +28,11 @@ public final class StateFile {
         }
     }
 
+    /** Throws {@link IOException} if {@code file} is missing or damaged. */
+    public static void verifyChecksum(Path file) throws IOException {
+        FORMAT.readRecord(file);
+    }
+
     public static void writeState(Path file, LedgerState state) throws IOException {
         FORMAT.writeRecord(
                 file,

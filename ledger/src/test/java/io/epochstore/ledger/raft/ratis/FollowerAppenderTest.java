@@ -120,6 +120,43 @@ class FollowerAppenderTest {
     }
 
     @Test
+    void retriesAfterAnExceptionInTheAppenderOfAJoiningMember(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            AtomicBoolean hasFailed = new AtomicBoolean();
+            group.setAppenderSnapshot("d", () -> {
+                if (!hasFailed.getAndSet(true)) {
+                    throw new IllegalStateException("injected failure");
+                }
+                return null;
+            });
+
+            assertThat(group.addVoter("d"))
+                    .succeedsWithin(InMemoryGroup.TIMEOUT)
+                    .matches(RaftClientReply::isSuccess);
+            assertThat(hasFailed).isTrue();
+        }
+    }
+
+    @Test
+    void sendsAnOutgoingMemberItsRemovalOnlyAfterAnotherFollower(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(2).getLastCommittedIndex() == 0);
+            AtomicInteger callCount = new AtomicInteger();
+            group.setFilter((sender, target, lane) ->
+                    sender.equals(InMemoryGroup.FIRST_NAME) && target.equals("c") && callCount.incrementAndGet() > 0);
+
+            CompletableFuture<RaftClientReply> change = group.removeVoter("c");
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(0).getNextIndex() == 2);
+            callCount.set(0);
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> callCount.get() >= 5);
+            assertThat(group.getLog(2).getNextIndex()).isEqualTo(1);
+
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME));
+            assertThat(change).succeedsWithin(InMemoryGroup.TIMEOUT).matches(RaftClientReply::isSuccess);
+        }
+    }
+
+    @Test
     void leavesAnyOtherIllegalStateToRatisWhichRestartsTheAppender(@TempDir Path directory) throws Exception {
         try (InMemoryGroup group = new InMemoryGroup(directory)) {
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);

@@ -39,6 +39,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -148,15 +149,21 @@ public final class InMemoryGroup implements AutoCloseable {
         Voter voter = createVoter(name);
         servers.add(createServer(voter, List.of()));
         servers.getLast().start();
+        return changeVoters(Stream.concat(voters.stream(), Stream.of(voter)));
+    }
+
+    CompletableFuture<RaftClientReply> removeVoter(String name) throws IOException {
+        return changeVoters(voters.stream().filter(voter -> !voter.name().equals(name)));
+    }
+
+    private CompletableFuture<RaftClientReply> changeVoters(Stream<Voter> newVoters) throws IOException {
         RaftServer leader = servers.getFirst();
         return leader.setConfigurationAsync(new SetConfigurationRequest(
                 ClientId.randomId(),
                 leader.getId(),
                 groupId,
                 CallId.getAndIncrement(),
-                Stream.concat(voters.stream(), Stream.of(voter))
-                        .map(RatisTypes::toPeer)
-                        .toList()));
+                newVoters.map(RatisTypes::toPeer).toList()));
     }
 
     RaftServerRpc getRpc(int serverIndex) {
@@ -272,8 +279,9 @@ public final class InMemoryGroup implements AutoCloseable {
                 })
                 .build();
         if (!voter.name().equals(FIRST_NAME)) {
-            ElectionTimeouts.installInto(server.getDivision(groupId));
+            ElectionTimeouts.installInto(server.getDivision(groupId), rpc::getRoundTrip);
         }
+        ElectionAdapter.installInto(server.getDivision(groupId));
         MemberCallHandler.Service service = call -> rpc.handleCall(server, (MemberRequest.CallRatis) call);
         handlers.put(voter.name(), new MemberCallHandler(loop, Thread::startVirtualThread, service));
         return server;

@@ -2,58 +2,91 @@ package io.epochstore.ledger.raft.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
+import io.epochstore.ledger.raft.rpc.MemberReply;
+import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.MemberRequest.CallRatis;
 import io.epochstore.ledger.raft.rpc.MemberRequest.RatisMethod;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.Voter;
+import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.storage.HistoryArchive;
 import io.epochstore.ledger.raft.storage.MemberIdentity;
+import io.epochstore.ledger.raft.storage.StateFile;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One Ratis server as it joins and leaves. The test sends the leader's calls, so no result depends on timing. */
 class MemberLifeCycleTest {
     private static final long TERM = 1;
+    private static final byte[] SNAPSHOT = StateFile.encodeState(LedgerState.EMPTY);
 
     private final RaftGroupId groupId = RaftGroupId.randomId();
     private final Voter leader = Voter.createFounder(new MemberAddress("leader", "127.0.0.1", 1, 2, 3));
+    private final Voter peer = Voter.createFounder(new MemberAddress("peer", "127.0.0.1", 7, 8, 9));
     private final MemberIdentity identity =
             MemberIdentity.createJoining(groupId.getUuid(), new MemberAddress("member", "127.0.0.1", 4, 5, 6));
     private final Voter member = identity.voter();
     private final NettyEventLoop loop = new NettyEventLoop("member-life-cycle", Throwable::printStackTrace);
     private final MemberClient client = new MemberClient(
-            loop, (_, _, _, _, handler) -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped")));
+            loop,
+            (_, _, request, timeoutNanos, handler) ->
+                    answerCall((Request.MemberCall) request, timeoutNanos, handler::accept));
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final RatisRpc rpc = createRpc();
+
+    /** The state machine waits for this after each entry and snapshot. */
+    private volatile CompletableFuture<Void> application = CompletableFuture.completedFuture(null);
+
+    /** Every call is answered with a vote once this completes, or dropped while it is null. */
+    private volatile CompletableFuture<Void> voteGrant;
+
+    private volatile Duration roundTrip = Duration.ZERO;
 
     @TempDir
     Path directory;
@@ -63,7 +96,7 @@ class MemberLifeCycleTest {
         loop.close();
     }
 
-    /** Ratis starts the timer on entering RUNNING, and closes a server whose timer expires outside its configuration. */
+    /** Ratis starts the timer on entering RUNNING. */
     @Test
     void startsTheElectionTimerOnlyOnceItsLogNamesIt() throws IOException {
         try (RaftServer server = RaftServer.newBuilder()
@@ -98,27 +131,152 @@ class MemberLifeCycleTest {
         assertThat(replica.getLastEntry()).isEqualTo(replica.getApplied().entry());
     }
 
-    /** A removed member exits with status 0, after which no supervisor would start it again. */
+    /** The operator repeats the addition, which needs the process. */
     @Test
-    @Timeout(60)
-    void doesNotCountAsRemovedIfItsAdditionIsOverwritten() throws Exception {
+    void keepsRunningIfItsAdditionIsOverwritten() throws Exception {
         try (RatisReplica replica = createReplica()) {
             replica.start();
-            var supervisor = new RatisSupervisor(replica, client, () -> false);
-            LogEntryProto.Builder joint = createConfigurationEntry(1, List.of(leader, member)).toBuilder();
-            joint.getConfigurationEntryBuilder()
-                    .addOldPeers(RatisTypes.toPeer(leader).getRaftPeerProto());
+            LogEntryProto joint = createJointEntry(List.of(leader), List.of(leader, member));
             LogEntryProto replacement = createConfigurationEntry(1, List.of(leader)).toBuilder()
                     .setTerm(TERM + 1)
                     .build();
 
             replica.handleCall(createAppend(TERM, 0, List.of(createConfigurationEntry(0, List.of(leader)))));
-            replica.handleCall(createAppend(TERM, 1, List.of(joint.build())));
+            replica.handleCall(createAppend(TERM, 1, List.of(joint)));
             replica.handleCall(createAppend(TERM, 1, List.of()));
             replica.handleCall(createAppend(TERM + 1, 1, List.of(replacement)));
-            supervisor.superviseUntilClosed();
 
-            assertThat(supervisor.wasRemoved()).isFalse();
+            assertKeepsRunning(replica);
+        }
+    }
+
+    @Test
+    void keepsVotingWhileItsRemovalIsIncomplete() throws Exception {
+        try (RatisReplica replica = startFollower(List.of(leader, peer, member))) {
+            replica.handleCall(createAppend(
+                    TERM, 1, List.of(createJointEntry(List.of(leader, peer, member), List.of(leader, peer)))));
+
+            assertKeepsRunning(replica);
+            assertThat(requestVote(replica, peer, 1)).isTrue();
+        }
+    }
+
+    @Test
+    void votesBeforeItsLogNamesIt() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, peer))) {
+            assertThat(requestVote(replica, peer, 1)).isTrue();
+        }
+    }
+
+    @Test
+    void votesOnceForAnUnknownCandidateWithANewerLog() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            assertThat(requestVote(replica, peer, 0)).isFalse();
+            assertThat(requestVote(replica, peer, 1)).isTrue();
+            assertThat(requestVote(replica, leader, 1)).isFalse();
+            assertThat(requestVote(replica, Voter.createUnique(peer.address()), 1))
+                    .isFalse();
+        }
+    }
+
+    /** RATIS-2761. The handlers of other members' calls hold this lock while they end an election. */
+    @Test
+    void raisesItsTermOnlyUnderTheLockOfTheServer() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            voteGrant = new CompletableFuture<>();
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> voteGrant.getNumberOfDependents() > 0);
+            synchronized (getDivision(replica)) {
+                voteGrant.complete(null);
+                await().during(Duration.ofSeconds(1)).until(() -> replica.getTerm() == TERM);
+            }
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> replica.getTerm() > TERM);
+        }
+    }
+
+    @Test
+    void winsAnElectionAlthoughARoundTripExceedsTheElectionTimeout() throws IOException {
+        roundTrip = RatisSettings.MAX_ELECTION_TIMEOUT.plusMillis(100);
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            voteGrant = CompletableFuture.completedFuture(null);
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> {
+                client.measureRoundTrip(List.of(leader.address()));
+                return replica.getLastEntry().term() > TERM;
+            });
+            assertThat((long) getDivision(replica).properties().minRpcTimeoutMs())
+                    .isGreaterThan(roundTrip.toMillis());
+        }
+    }
+
+    @Test
+    void stepsDownIfItCannotApplyTheFirstEntryOfItsTerm() throws Exception {
+        application = new CompletableFuture<>();
+        try (RatisReplica replica = startFollower(List.of(member))) {
+            FutureTask<Void> supervision = startSupervisor(replica);
+            try {
+                await().atMost(InMemoryGroup.TIMEOUT).until(() -> replica.getTerm() > TERM + 1);
+            } finally {
+                application.complete(null);
+                supervision.cancel(true);
+            }
+        }
+    }
+
+    @Test
+    void loadsASnapshotThatArrivesWhileItLoadsAnother() throws Exception {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> getDivision(replica).getInfo().getLastAppliedIndex() == 0);
+            application = new CompletableFuture<>();
+            try {
+                replica.handleCall(createSnapshotCall(100, SNAPSHOT));
+                await().atMost(InMemoryGroup.TIMEOUT)
+                        .until(() -> replica.getApplied().entry().index() == 100);
+                assertThatThrownBy(() -> replica.handleCall(createSnapshotCall(200, SNAPSHOT)))
+                        .hasMessageContaining("still being loaded");
+            } finally {
+                application.complete(null);
+            }
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> replica.handleCall(createSnapshotCall(200, SNAPSHOT)));
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getApplied().entry().index() == 200);
+        }
+    }
+
+    @Test
+    void refusesADamagedSnapshotAndKeepsAtMostOneDownload() throws IOException {
+        byte[] damagedSnapshot = SNAPSHOT.clone();
+        damagedSnapshot[SNAPSHOT.length / 2] ^= 1;
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertThatThrownBy(() -> replica.handleCall(createSnapshotCall(100, damagedSnapshot)))
+                        .hasMessageContaining("checksum mismatch");
+            }
+            assertThat(getGroupDirectory().resolve("tmp").toFile().list()).hasSize(1);
+
+            replica.handleCall(createSnapshotCall(100, SNAPSHOT));
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getApplied().entry().index() == 100);
+        }
+    }
+
+    /** The second case has also crashed between the two renames of a later installation. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sm", "sm.tmp20270101"})
+    void appendsAfterACrashThatLeftItsLogBehindItsSnapshot(String snapshotDirectoryName) throws IOException {
+        startFollower(List.of(leader, member)).close();
+        FileUtils.deleteFully(getGroupDirectory().resolve("sm"));
+        RatisStateMachine.writeSnapshot(
+                Files.createDirectory(getGroupDirectory().resolve(snapshotDirectoryName)),
+                new RatisStateMachine.AppliedState(new EntryId(TERM, 100), LedgerState.EMPTY));
+
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+            replica.handleCall(
+                    createAppend(TERM, 101, List.of(createConfigurationEntry(101, List.of(leader, member)))));
+
+            assertThat(replica.getLastEntry()).isEqualTo(new EntryId(TERM, 101));
         }
     }
 
@@ -140,13 +298,116 @@ class MemberLifeCycleTest {
         }
     }
 
+    private RatisReplica startFollower(List<Voter> voters) throws IOException {
+        RatisReplica replica = createReplica();
+        replica.start();
+        replica.handleCall(createAppend(TERM, 0, List.of(createConfigurationEntry(0, voters))));
+        replica.handleCall(createAppend(TERM, 1, List.of()));
+        return replica;
+    }
+
+    private FutureTask<Void> startSupervisor(RatisReplica replica) {
+        FutureTask<Void> supervision = new FutureTask<>(() -> {
+            new RatisSupervisor(replica, client, () -> false).superviseUntilClosed();
+            return null;
+        });
+        Thread.startVirtualThread(supervision);
+        return supervision;
+    }
+
+    /** Covers several election timeouts. */
+    private void assertKeepsRunning(RatisReplica replica) {
+        FutureTask<Void> supervision = startSupervisor(replica);
+        assertThat(supervision).failsWithin(Duration.ofSeconds(2)).withThrowableOfType(TimeoutException.class);
+        supervision.cancel(true);
+    }
+
+    private static RaftServer.Division getDivision(RatisReplica replica) {
+        return (RaftServer.Division) RatisTypes.readField(replica, "division");
+    }
+
+    private Path getGroupDirectory() {
+        return directory.resolve("raft").resolve(groupId.getUuid().toString());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The handler receives the result.
+    private void answerCall(Request.MemberCall call, long timeoutNanos, Consumer<Response> handler) {
+        if (voteGrant == null || timeoutNanos < roundTrip.toNanos()) {
+            handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped"));
+            return;
+        }
+        RequestVoteReplyProto.Builder vote = RequestVoteReplyProto.newBuilder();
+        vote.getServerReplyBuilder().setSuccess(true).setReplyId(ByteString.copyFromUtf8(leader.raftId()));
+        MemberReply reply = MemberRequest.CODEC.decode(call.payload()) instanceof MemberRequest.GetStatus
+                ? new MemberStatus(
+                        leader,
+                        UUID.randomUUID(),
+                        ProcessVersion.CURRENT,
+                        new VoterSet(0, List.of(), List.of()),
+                        TERM,
+                        EntryId.NONE,
+                        0,
+                        0,
+                        false,
+                        null,
+                        true,
+                        null)
+                : new MemberReply.RatisResult(UUID.randomUUID(), vote.build().toByteArray());
+        voteGrant.thenRunAsync(
+                () -> handler.accept(new Response.MemberResult(MemberReply.CODEC.encode(reply))),
+                CompletableFuture.delayedExecutor(roundTrip.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    private boolean requestVote(RatisReplica replica, Voter candidate, long lastIndex) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(candidate))
+                .setCandidateTerm(TERM + 1)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(TERM).setIndex(lastIndex))
+                .build();
+        CallRatis call = new CallRatis(member.raftId(), RatisMethod.REQUEST_VOTE, request.toByteArray());
+        return RequestVoteReplyProto.parseFrom(replica.handleCall(call).message())
+                .getServerReply()
+                .getSuccess();
+    }
+
+    private CallRatis createSnapshotCall(long index, byte[] content) {
+        InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(leader))
+                .setLeaderTerm(TERM);
+        request.getSnapshotChunkBuilder()
+                .setRequestId(UUID.randomUUID().toString())
+                .setTermIndex(TermIndexProto.newBuilder().setTerm(TERM).setIndex(index))
+                .setDone(true)
+                .addFileChunksBuilder()
+                .setFilename("sm/" + SimpleStateMachineStorage.getSnapshotFileName(TERM, index))
+                .setData(ByteString.copyFrom(content))
+                .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(content)))
+                .setDone(true);
+        return new CallRatis(
+                member.raftId(), RatisMethod.INSTALL_SNAPSHOT, request.build().toByteArray());
+    }
+
+    private RaftRpcRequestProto.Builder createHeader(Voter sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RatisTypes.toPeer(sender).getId().toByteString())
+                .setReplyId(RatisTypes.toPeer(member).getId().toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId));
+    }
+
+    private static LogEntryProto createJointEntry(List<Voter> oldVoters, List<Voter> voters) {
+        LogEntryProto.Builder entry = createConfigurationEntry(1, voters).toBuilder();
+        oldVoters.forEach(voter -> entry.getConfigurationEntryBuilder()
+                .addOldPeers(RatisTypes.toPeer(voter).getRaftPeerProto()));
+        return entry.build();
+    }
+
     private RatisReplica createReplica() throws IOException {
-        HistoryArchive archive = new HistoryArchive(Files.createDirectory(directory.resolve("history")));
+        HistoryArchive archive = new HistoryArchive(directory.resolve("history"));
         return new RatisReplica(
                 identity,
                 directory.resolve("raft"),
                 rpc,
-                new RatisStateMachine(archive, (_, _) -> {}, (_, _) -> {}, failure::complete));
+                new RatisStateMachine(archive, (_, _) -> application.join(), (_, _) -> {}, failure::complete));
     }
 
     private RatisRpc createRpc() {
@@ -165,10 +426,7 @@ class MemberLifeCycleTest {
     /** Returns what a leader sends once it considers the member caught up: {@code initializing} is false. */
     private CallRatis createAppend(long leaderTerm, long nextIndex, List<LogEntryProto> entries) {
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(RatisTypes.toPeer(leader).getId().toByteString())
-                        .setReplyId(RatisTypes.toPeer(member).getId().toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId)))
+                .setServerRequest(createHeader(leader))
                 .setLeaderTerm(leaderTerm)
                 .setLeaderCommit(nextIndex - 1)
                 .setInitializing(false)
