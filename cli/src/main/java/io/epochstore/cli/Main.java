@@ -24,6 +24,7 @@ import io.epochstore.cli.server.ServerCommand;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,6 +61,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // All text is English, and programs read the numbers in it.
+        Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
         if (arguments.length > 0 && List.of("put", "get").contains(arguments[0])) {
             CodecPreloader.startPreloading();
         }

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -263,7 +264,8 @@ final class ClusterDirectory {
     }
 
     private static URI formatUrl(ClusterManifest manifest, int port) {
-        return URI.create("%s://%s:%d".formatted(manifest.caFile() == null ? "http" : "https", HOST, port));
+        return URI.create(
+                String.format(Locale.ROOT, "%s://%s:%d", manifest.caFile() == null ? "http" : "https", HOST, port));
     }
 
     /** A file lock belongs to the whole JVM, so the monitor excludes its other threads. */

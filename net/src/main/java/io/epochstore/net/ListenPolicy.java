@@ -2,6 +2,7 @@ package io.epochstore.net;
 
 import io.epochstore.net.security.Credentials;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 
 /** The check that every listening socket passes: nothing is exposed beyond loopback without credentials. */
@@ -13,7 +14,8 @@ public final class ListenPolicy {
             String host, int port, @Nullable Credentials credentials, boolean isInsecureAllowed) {
         InetSocketAddress address = new InetSocketAddress(host, port);
         if (address.isUnresolved()) {
-            throw new IllegalArgumentException("cannot resolve the listen address host=" + host);
+            throw new IllegalArgumentException(
+                    "cannot resolve the listen address host=" + host, new UnknownHostException(host));
         }
         if (!address.getAddress().isLoopbackAddress() && credentials == null && !isInsecureAllowed) {
             throw new IllegalArgumentException(

@@ -9,6 +9,7 @@ import io.epochstore.reapi.proto.WriteResponse;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class GrpcUpload extends ClientCall.Listener<WriteResponse> {
     private boolean isFinished;
 
     GrpcUpload(Digest digest, long size, Source source, Consumer<Status> handler) {
-        resourceName = "uploads/%s/blobs/%s/%d".formatted(UUID.randomUUID(), digest, size);
+        resourceName = String.format(Locale.ROOT, "uploads/%s/blobs/%s/%d", UUID.randomUUID(), digest, size);
         this.size = size;
         this.source = source;
         this.handler = handler;

@@ -22,6 +22,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -162,7 +163,8 @@ final class ClientFactory implements AutoCloseable {
 
     /** With one source address for 10,000 clients, the search for a free port takes 40% of the generator's CPU time. */
     private InetAddress getNextClientAddress() {
-        return InetAddress.ofLiteral("127.1.%d.%d".formatted(clientCount / 250, 1 + clientCount % 250));
+        return InetAddress.ofLiteral(
+                String.format(Locale.ROOT, "127.1.%d.%d", clientCount / 250, 1 + clientCount % 250));
     }
 
     private Stream<String> streamUrls() {

@@ -1,14 +1,11 @@
 package io.epochstore.cli.server;
 
-import io.epochstore.cli.common.CommandException;
-import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
-import io.epochstore.ledger.raft.DivergenceMarker;
 import io.epochstore.net.HostResolver;
 import io.epochstore.node.membership.StopCause;
 import java.io.IOException;
@@ -52,14 +49,9 @@ public final class LedgerCommand extends ProcessCommand implements Output.Provid
     }
 
     private static Server startMember(LedgerConfig member) throws IOException {
-        try {
-            LedgerProcess process = LedgerProcess.start(member);
-            return new Server(
-                    process,
-                    () -> process.awaitTermination().map(error -> new StopCause(StopCause.Kind.FAILURE, error)));
-        } catch (DivergenceMarker.DivergedException e) {
-            throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
-        }
+        LedgerProcess process = LedgerProcess.start(member);
+        return new Server(
+                process, () -> process.awaitTermination().map(error -> new StopCause(StopCause.Kind.FAILURE, error)));
     }
 
     /** A command that writes the data directory of a member that is not running. */

@@ -9,7 +9,9 @@ import io.epochstore.net.ListenPolicy;
 import io.epochstore.net.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,19 +88,19 @@ abstract class ProcessSettings {
     /** Returns the credentials, which the caller closes, or null if the listen address permits plain text. */
     @Nullable
     Credentials loadCredentials(boolean isMember) {
-        Credentials credentials;
         try {
-            credentials =
+            Credentials credentials =
                     credentialsDirectory == null ? null : Credentials.load(credentialsDirectory, getName(), isMember);
+            ListenPolicy.resolveAddress(listenHost, 0, credentials, isInsecureAllowed);
+            return credentials;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-        try {
-            ListenPolicy.resolveAddress(listenHost, 0, credentials, isInsecureAllowed);
         } catch (IllegalArgumentException e) {
-            throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+            // After a boot, DNS and the clock may be ready later than this process.
+            boolean isTransient = e.getCause() instanceof UnknownHostException
+                    || e.getCause() instanceof CertificateNotYetValidException;
+            throw new CommandException(isTransient ? ExitCode.ERROR : ExitCode.USAGE, String.valueOf(e.getMessage()));
         }
-        return credentials;
     }
 
     void configureLogging(Output output) {

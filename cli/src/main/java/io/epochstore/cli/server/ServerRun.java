@@ -1,7 +1,10 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.CommandException;
+import io.epochstore.cli.common.ExitCode;
 import io.epochstore.common.ErrorMessages;
+import io.epochstore.core.RefusedDirectoryException;
+import io.epochstore.core.codec.DecodeException;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.StopCause.Kind;
 import java.io.IOException;
@@ -75,15 +78,26 @@ final class ServerRun {
             uptime = Duration.ofNanos(System.nanoTime() - startNanos);
             return cause;
         } catch (CommandException e) {
-            return Optional.of(new StopCause(Kind.PERMANENT_FAILURE, String.valueOf(e.getMessage())));
+            Kind kind = e.getExitCode() == ExitCode.USAGE ? Kind.PERMANENT_FAILURE : Kind.FAILURE;
+            return Optional.of(new StopCause(kind, String.valueOf(e.getMessage())));
         } catch (IOException e) {
-            return Optional.of(new StopCause(Kind.FAILURE, ErrorMessages.describeError(e)));
+            return Optional.of(new StopCause(classifyFailure(e), ErrorMessages.describeError(e)));
         } catch (IllegalArgumentException | UncheckedIOException e) {
             return Optional.of(new StopCause(Kind.FAILURE, String.valueOf(e.getMessage())));
         } catch (Throwable e) {
             LOG.error("unexpected exception in name={}", name, e);
             return Optional.of(new StopCause(Kind.FAILURE, e.toString()));
         }
+    }
+
+    /** A stored record that has an intact checksum and cannot be decoded is of an unsupported version. */
+    private static Kind classifyFailure(IOException failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof RefusedDirectoryException || cause instanceof DecodeException) {
+                return Kind.PERMANENT_FAILURE;
+            }
+        }
+        return Kind.FAILURE;
     }
 
     private void closeServer() {

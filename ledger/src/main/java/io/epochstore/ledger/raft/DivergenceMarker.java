@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.ledger.raft.storage.MemberDirectory;
 import io.epochstore.ledger.raft.storage.RecordFile;
 import java.io.IOException;
@@ -10,15 +11,6 @@ import org.slf4j.LoggerFactory;
 
 /** The file that keeps a member whose state has diverged from starting again, and from then becoming the leader. */
 public final class DivergenceMarker {
-    /** The member cannot start until its data directory is emptied. */
-    public static final class DivergedException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        private DivergedException(String message) {
-            super(message);
-        }
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(DivergenceMarker.class);
 
     private final Path directory;
@@ -31,7 +23,7 @@ public final class DivergenceMarker {
 
     public void requireAbsent() throws IOException {
         if (Files.exists(file)) {
-            throw new DivergedException(formatError(Files.readString(file)));
+            throw new RefusedDirectoryException(formatError(Files.readString(file)));
         }
     }
 

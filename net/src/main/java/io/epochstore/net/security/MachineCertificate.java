@@ -4,6 +4,7 @@ import io.epochstore.core.process.MachineIdentity;
 import io.netty.handler.ssl.SslContext;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
@@ -61,7 +62,8 @@ final class MachineCertificate {
         if (Instant.now().isBefore(startTime) || Instant.now().isAfter(expiryTime)) {
             throw new IllegalArgumentException(
                     "%s is valid only from %s to %s; check the clock, or run `epochstore credentials renew`"
-                            .formatted(certificateFile, startTime, expiryTime));
+                            .formatted(certificateFile, startTime, expiryTime),
+                    Instant.now().isBefore(startTime) ? new CertificateNotYetValidException() : null);
         }
         PrivateKey key = keyFile.parsePrivateKey(certificate.getPublicKey().getAlgorithm());
         if (!CredentialFile.isKeyOf(certificate, key)) {

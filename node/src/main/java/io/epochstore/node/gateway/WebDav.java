@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The part of WebDAV (RFC 4918) that sccache needs before it writes. Keys are flat, so every collection exists and is not listed. */
@@ -31,7 +32,8 @@ final class WebDav {
     static void sendResource(HttpExchange exchange, EntryHeader header) {
         sendProperties(
                 exchange,
-                "<D:resourcetype/><D:getcontentlength>%d</D:getcontentlength>".formatted(header.size()),
+                String.format(
+                        Locale.ROOT, "<D:resourcetype/><D:getcontentlength>%d</D:getcontentlength>", header.size()),
                 header.id().timestampMillis());
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
@@ -235,7 +236,7 @@ public final class LocalDisk implements Disk, Closeable {
         }
         for (String name : listDirectory(ROOT)) {
             if (!FileNames.isAllowedBeforeFormat(name)) {
-                throw new IOException(
+                throw new RefusedDirectoryException(
                         "%s is neither a node's data directory nor empty (it contains %s)".formatted(directory, name));
             }
         }

@@ -1,5 +1,6 @@
 package io.epochstore.store.format;
 
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.core.disk.Disk;
@@ -44,8 +45,9 @@ public record Identity(
         }
         Identity identity = stored == null ? this : CODEC.decode(stored);
         if (!identity.clusterId.equals(clusterId) || !identity.nodeName.equals(nodeName)) {
-            throw new IOException("data directory %s belongs to node=%s of clusterId=%s, not to node=%s of clusterId=%s"
-                    .formatted(disk, identity.nodeName, identity.clusterId, nodeName, clusterId));
+            throw new RefusedDirectoryException(
+                    "data directory %s belongs to node=%s of clusterId=%s, not to node=%s of clusterId=%s"
+                            .formatted(disk, identity.nodeName, identity.clusterId, nodeName, clusterId));
         }
         int storedVersion = stored == null ? 0 : Byte.toUnsignedInt(stored[0]);
         int formatVersion = VersionedCodec.selectVersion(storedVersion);
@@ -73,7 +75,7 @@ public record Identity(
     private static void checkEmpty(Disk disk, MirroredFile file, List<String> fileNames) throws IOException {
         for (String name : fileNames) {
             if (!FileNames.isAllowedBeforeFormat(name) && !name.equals(file.getFileName(0))) {
-                throw new IOException(
+                throw new RefusedDirectoryException(
                         "data directory %s has no intact identity and is not empty (it contains %s); give the node an empty directory"
                                 .formatted(disk, name));
             }

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.runtime.Endpoint;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,13 +69,13 @@ public record MemberAddress(String name, String host, int adminPort, int rpcPort
     }
 
     public String formatAdminUrl(boolean usesTls) {
-        return "%s://%s:%d".formatted(usesTls ? "https" : "http", formatHost(), adminPort);
+        return String.format(Locale.ROOT, "%s://%s:%d", usesTls ? "https" : "http", formatHost(), adminPort);
     }
 
     /** Returns the text that {@link #parse} reads. */
     @Override
     public String toString() {
-        return "%s=%s:%d:%d:%d".formatted(name, formatHost(), adminPort, rpcPort, raftPort);
+        return String.format(Locale.ROOT, "%s=%s:%d:%d:%d", name, formatHost(), adminPort, rpcPort, raftPort);
     }
 
     private String formatHost() {

@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
@@ -148,7 +149,7 @@ public final class HistoryArchive {
     }
 
     private Path getFile(long number) {
-        return directory.resolve("%08d.history".formatted(number));
+        return directory.resolve(String.format(Locale.ROOT, "%08d.history", number));
     }
 
     /** Epochs start at 1, so chunk 0 holds the epochs 1 to {@link #CHUNK_EPOCHS}. */

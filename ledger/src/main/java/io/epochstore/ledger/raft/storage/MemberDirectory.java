@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.storage;
 
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -55,15 +56,16 @@ public final class MemberDirectory implements Closeable {
 
     public void requireEmpty() throws IOException {
         if (Files.exists(getIdentityFile())) {
-            throw new IOException("data directory %s already belongs to a ledger member".formatted(path));
+            throw new RefusedDirectoryException("data directory %s already belongs to a ledger member".formatted(path));
         }
         try (Stream<Path> files = Files.list(path)) {
             Optional<Path> file = files.map(Path::getFileName)
                     .filter(name -> !IGNORED_FILES.contains(name.toString()))
                     .findFirst();
             if (file.isPresent()) {
-                throw new IOException("data directory %s has no ledger identity file, but is not empty: it contains %s"
-                        .formatted(path, file.get()));
+                throw new RefusedDirectoryException(
+                        "data directory %s has no ledger identity file, but is not empty: it contains %s"
+                                .formatted(path, file.get()));
             }
         }
     }
@@ -82,11 +84,11 @@ public final class MemberDirectory implements Closeable {
             writeIdentity(identity);
         }
         if (!identity.clusterId().equals(clusterId)) {
-            throw new IOException("data directory %s belongs to clusterId=%s, not to clusterId=%s"
+            throw new RefusedDirectoryException("data directory %s belongs to clusterId=%s, not to clusterId=%s"
                     .formatted(path, identity.clusterId(), clusterId));
         }
         if (!identity.voter().address().equals(address)) {
-            throw new IOException(
+            throw new RefusedDirectoryException(
                     "data directory %s belongs to the member %s, not to %s; to move a member, replace it by one with an empty directory"
                             .formatted(path, identity.voter().address(), address));
         }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.storage;
 
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.VersionedCodec;
 import io.epochstore.core.version.ProcessVersion;
@@ -67,7 +68,7 @@ public record RecordFile<T>(String description, int magicNumber, Class<T> type) 
         }
         int version = buffer.getInt();
         if (version > ProcessVersion.CURRENT.maxVersion()) {
-            throw new IOException("%s %s has formatVersion=%d, but this process runs %s"
+            throw new RefusedDirectoryException("%s %s has formatVersion=%d, but this process runs %s"
                     .formatted(description, file, version, ProcessVersion.CURRENT));
         }
         int payloadEnd = bytes.length - CHECKSUM_BYTES;
