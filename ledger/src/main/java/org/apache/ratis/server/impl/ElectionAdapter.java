@@ -28,6 +28,7 @@ public final class ElectionAdapter extends RoleInfo {
             Set.of("initElection", "changeToLeader", "rejected", "shutdown");
 
     private final AtomicReference<Election> currentElection = new AtomicReference<>();
+    private volatile boolean isPaused;
 
     private ElectionAdapter(RaftPeerId id) {
         super(id);
@@ -91,9 +92,17 @@ public final class ElectionAdapter extends RoleInfo {
                 request.getServerRequest().getCallId());
     }
 
+    @Override
+    void setLeaderElectionPause(boolean newIsPaused) {
+        isPaused = newIsPaused;
+    }
+
     /** The ledger never transfers leadership, so no election is forced. */
     @Override
     void startLeaderElection(RaftServerImpl server, boolean isForced) {
+        if (isPaused) {
+            return;
+        }
         ServerInterface defaultAdapter = ServerInterface.get(server);
         var adapter = (ServerInterface) Proxy.newProxyInstance(
                 ServerInterface.class.getClassLoader(),
@@ -123,6 +132,7 @@ public final class ElectionAdapter extends RoleInfo {
         return election == null ? CompletableFuture.completedFuture(null) : election.task.shutdown();
     }
 
+    @SuppressWarnings("ReferenceEquality") // The proxy would forward a call of equals.
     private void checkCurrentElection(Object adapter) {
         Election election = currentElection.get();
         if (election == null || election.adapter != adapter) {

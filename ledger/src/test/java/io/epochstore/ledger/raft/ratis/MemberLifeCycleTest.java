@@ -75,8 +75,7 @@ class MemberLifeCycleTest {
     private final NettyEventLoop loop = new NettyEventLoop("member-life-cycle", Throwable::printStackTrace);
     private final MemberClient client = new MemberClient(
             loop,
-            (_, _, request, timeoutNanos, handler) ->
-                    answerCall((Request.MemberCall) request, timeoutNanos, handler::accept));
+            (_, _, request, timeoutNanos, handler) -> answerCall((Request.MemberCall) request, timeoutNanos, handler));
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final RatisRpc rpc = createRpc();
 
