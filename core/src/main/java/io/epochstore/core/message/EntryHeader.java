@@ -1,5 +1,7 @@
 package io.epochstore.core.message;
 
+import io.epochstore.core.Digest;
+
 /**
  * Describes the value of a cache entry.
  *
@@ -14,6 +16,16 @@ public record EntryHeader(EntryId id, long size, boolean isTombstone) {
     public static final int MAX_INLINE_BYTES = 16 << 10;
 
     public static final long MAX_VALUE_BYTES = 1L << 30;
+
+    /** Returns the answer of a node that lacks {@code key}, and may have evicted a write of it up to {@code timestampMillis}. */
+    public static EntryHeader createEvictionBound(Digest key, long timestampMillis) {
+        return new EntryHeader(new EntryId(key, timestampMillis, Long.MAX_VALUE), 0, true);
+    }
+
+    /** See {@link #createEvictionBound}. Release 0.2.0 takes one for a deletion, which only adds misses. */
+    public boolean isEvictionBound() {
+        return isTombstone && id.nonce() == Long.MAX_VALUE;
+    }
 
     public boolean isInline() {
         return size <= MAX_INLINE_BYTES;

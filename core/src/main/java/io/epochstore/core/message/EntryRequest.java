@@ -15,7 +15,8 @@ public sealed interface EntryRequest extends Request {
 
     /**
      * Asks for the newest write of {@code key}, and marks it as used. Answered by {@link Response.Entry}, with the value if
-     * it is {@linkplain EntryHeader#isInline inline}, or by {@link Response.EntryMiss}.
+     * it is {@linkplain EntryHeader#isInline inline}, or by {@link Response.EntryMiss} or an {@linkplain EntryHeader#createEvictionBound
+     * eviction bound}.
      */
     @Tag(60)
     @Since(FIRST_VERSION)
@@ -37,6 +38,12 @@ public sealed interface EntryRequest extends Request {
     @Since(FIRST_VERSION)
     record WriteEntryChunk(EntryHeader header, long idleMillis, long offset, boolean isLast, Payload payload)
             implements EntryRequest, PayloadCarrier {
+        /** Returns the deletion of the writes that precede {@code id} once {@code nonceOffset} is added to its nonce. */
+        public static WriteEntryChunk createTombstone(EntryId id, int nonceOffset) {
+            var tombstoneId = new EntryId(id.key(), id.timestampMillis(), id.nonce() + nonceOffset);
+            return new WriteEntryChunk(new EntryHeader(tombstoneId, 0, true), 0, 0, true, Payload.EMPTY);
+        }
+
         public Lane getLane() {
             return header.isInline() ? Lane.INTERACTIVE : Lane.BULK;
         }

@@ -2,8 +2,11 @@ package io.epochstore.node.cache;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryRequest.LookUpEntry;
+import io.epochstore.core.message.EntryRequest.WriteEntryChunk;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest write of a key. It asks all possible holders at once, so that each of them sees the use and keeps the entry.
- * A write normally has two copies, so the answers of all nodes but one include it.
+ * A write reaches two members of the set, so the answers of all nodes but one include it or its eviction. Fewer answers give a hit only
+ * if a node has failed.
  */
 final class EntryLookup {
     /** How long further answers may improve a hit, or reveal a single copy. */
@@ -32,11 +36,17 @@ final class EntryLookup {
     /** The responsive nodes, beginning with those that have reported {@link #newest}. */
     private final List<Endpoint> sources = new ArrayList<>();
 
+    private final List<Endpoint> members;
+    private final List<EntryHeader> evictionBounds = new ArrayList<>();
+
+    /** The nodes that have reported {@link #newest}. */
+    private final List<Endpoint> holders = new ArrayList<>();
+
     private int pendingCount;
-
-    /** Includes the nodes that failed, or were not asked. */
-    private int unansweredCount;
-
+    private int memberAnswerCount;
+    private int refusalCount;
+    private int timeoutCount;
+    private boolean hasFailedMember;
     private @Nullable EntryHeader newest;
     private byte[] inlineValue = new byte[0];
     private EventLoop.@Nullable Timer stragglerTimer;
@@ -46,11 +56,20 @@ final class EntryLookup {
         this.client = client;
         this.key = key;
         this.callback = callback;
+        members = client.placement().listMembers(key).stream()
+                .map(NodeInfo::endpoint)
+                .toList();
+    }
+
+    /** Whether the node works, and only lacks the time or the space for the request. */
+    static boolean isRefusal(Response.Failure failure) {
+        return failure.code() == ErrorCode.OVERLOADED
+                || failure.code() == ErrorCode.EXPIRED
+                || failure.code() == ErrorCode.NO_SPACE;
     }
 
     void start() {
         List<NodeInfo> nodes = client.placement().listPossibleHolders(key);
-        unansweredCount = nodes.size();
         var request = new LookUpEntry(key);
         for (NodeInfo node : nodes) {
             if (client.placement().isResponsive(node)) {
@@ -64,6 +83,8 @@ final class EntryLookup {
                                 request,
                                 TIMEOUT_NANOS,
                                 response -> handleResponse(source, response));
+            } else {
+                hasFailedMember |= members.contains(node.endpoint());
             }
         }
         if (pendingCount == 0) {
@@ -76,23 +97,54 @@ final class EntryLookup {
             return;
         }
         pendingCount--;
-        if (!(response instanceof Response.Failure)) {
-            unansweredCount--;
+        if (response instanceof Response.Failure failure) {
+            recordFailure(source, failure);
+        } else if (members.contains(source)) {
+            memberAnswerCount++;
         }
-        if (response instanceof Response.Entry entry
-                && (newest == null || !newest.isNewerThan(entry.header().id()))) {
-            newest = entry.header();
+        if (response instanceof Response.Entry entry) {
+            recordEntry(source, entry);
+        }
+        if (pendingCount == 0 || (hasQuorum() && isConfirmed())) {
+            finish();
+        } else if (hasQuorum() && stragglerTimer == null) {
+            stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
+        }
+    }
+
+    private void recordFailure(Endpoint source, Response.Failure failure) {
+        if (isRefusal(failure)) {
+            refusalCount++;
+        } else if (failure.code() == ErrorCode.TIMEOUT) {
+            timeoutCount++;
+        } else {
+            hasFailedMember |= members.contains(source);
+        }
+    }
+
+    private void recordEntry(Endpoint source, Response.Entry entry) {
+        EntryHeader header = entry.header();
+        if (header.isEvictionBound()) {
+            evictionBounds.add(header);
+        } else if (newest == null || !newest.isNewerThan(header.id())) {
+            if (!header.equals(newest)) {
+                holders.clear();
+            }
+            holders.add(source);
+            newest = header;
             inlineValue = entry.payload().toArray();
             sources.remove(source);
             sources.addFirst(source);
         }
-        boolean isHit = newest != null;
-        boolean hasQuorum = unansweredCount <= 1;
-        if (pendingCount == 0 || (isHit && hasQuorum)) {
-            finish();
-        } else if ((isHit || hasQuorum) && stragglerTimer == null) {
-            stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
-        }
+    }
+
+    private boolean hasQuorum() {
+        return memberAnswerCount >= ReplicaSet.WRITE_QUORUM && pendingCount + refusalCount + timeoutCount <= 1;
+    }
+
+    /** Whether two members have {@link #newest}, of which any later write would have reached one. */
+    private boolean isConfirmed() {
+        return holders.stream().filter(members::contains).count() >= ReplicaSet.WRITE_QUORUM;
     }
 
     private void finish() {
@@ -100,7 +152,27 @@ final class EntryLookup {
         if (stragglerTimer != null) {
             stragglerTimer.cancel();
         }
+        EntryHeader header = newest;
+        if (header == null || header.isTombstone()) {
+            callback.accept(null);
+            return;
+        }
+        long evictionCount = evictionBounds.stream()
+                .filter(bound -> bound.isNewerThan(header.id()))
+                .count();
+        boolean mayBeReplaced = evictionCount >= (isConfirmed() ? ReplicaSet.WRITE_QUORUM : 1);
+        if (evictionCount >= ReplicaSet.WRITE_QUORUM) {
+            deleteCopies(header);
+        }
+        boolean hasEnoughAnswers = hasQuorum() || (hasFailedMember && refusalCount == 0);
         callback.accept(
-                newest == null || newest.isTombstone() ? null : new EntryReader(client, newest, inlineValue, sources));
+                hasEnoughAnswers && !mayBeReplaced ? new EntryReader(client, header, inlineValue, sources) : null);
+    }
+
+    /** This lookup has marked the copies as used, so they would otherwise outlast the nodes that know of the eviction. */
+    private void deleteCopies(EntryHeader header) {
+        WriteEntryChunk request = WriteEntryChunk.createTombstone(header.id(), 1);
+        holders.forEach(
+                holder -> client.transport().sendRequest(holder, request.getLane(), request, TIMEOUT_NANOS, _ -> {}));
     }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class EntryPlacement {
     /** Far longer than the handoff of a full cache of the default size. */
     static final long FORMER_MEMBER_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+    /** Far longer than an epoch needs to reach every node that hears the ledger. */
+    private static final long MAP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final int MAX_FORMER_MEMBER_COUNT = 2 * ReplicaSet.SIZE;
 
@@ -73,14 +77,31 @@ public final class EntryPlacement {
         return node.health() == NodeHealth.UP && !isSuspected.test(node.id());
     }
 
-    /** Returns the responsive members of the current set. */
-    List<NodeInfo> listWriteTargets(Digest key) {
+    /** Returns the current set, responsive or not. */
+    List<NodeInfo> listMembers(Digest key) {
         ClusterMap currentMap = map;
         if (currentMap == null) {
             return List.of();
         }
         return currentMap.getAssignment(currentMap.getPartition(key)).current().listNodeIds().stream()
                 .map(currentMap::getNode)
+                .toList();
+    }
+
+    /** Returns the responsive members of the current set. */
+    List<NodeInfo> listWriteTargets(Digest key) {
+        return listMembers(key).stream().filter(this::isResponsive).toList();
+    }
+
+    /** Returns the responsive nodes that have just left the set, which a reader's map may not show yet. */
+    List<NodeInfo> listRecentMembers(Digest key) {
+        ClusterMap currentMap = map;
+        if (currentMap == null) {
+            return List.of();
+        }
+        return formerMembers.getOrDefault(currentMap.getPartition(key), List.of()).stream()
+                .filter(member -> clock.getAsLong() - member.leaveNanos() < MAP_DELAY_NANOS)
+                .flatMap(member -> Stream.ofNullable(currentMap.findNode(member.nodeId())))
                 .filter(this::isResponsive)
                 .toList();
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one value to the replicas of its key, a chunk at a time. A replica that fails or lags is left out, and gets the entry
- * from {@link EntryHandoff}. The write succeeds if any replica has stored it.
+ * from {@link EntryHandoff}. The write succeeds if any replica has stored it, and {@link EntryInvalidation} succeeds.
  */
 public final class EntryWriter {
     /** How long the other replicas are awaited once one has acknowledged a chunk. */
@@ -146,7 +146,11 @@ public final class EntryWriter {
             }
             replicas = acknowledgers;
             offset += content.length;
-            callback.accept(acknowledgers.isEmpty() ? failure : null);
+            if (isLast && !acknowledgers.isEmpty()) {
+                new EntryInvalidation(client, id, acknowledgers, callback).start();
+            } else {
+                callback.accept(acknowledgers.isEmpty() ? failure : null);
+            }
         }
     }
 }

@@ -17,6 +17,8 @@ public final class SpaceGovernor {
     /** By then the blob store has measured its free space with all entries counted. */
     static final long MEASUREMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final EventLoop loop;
     private final EntryServer server;
     private final EntryStore store;
@@ -39,6 +41,7 @@ public final class SpaceGovernor {
         server.runOnDiskThread(
                 store::loadEntries, () -> loop.schedule(MEASUREMENT_DELAY_NANOS, () -> isFreeSpaceComplete = true));
         loop.scheduleRepeating(INTERVAL_NANOS, this::enforceLimit);
+        scheduleSave();
     }
 
     public void adoptMap(ClusterMap map) {
@@ -47,6 +50,10 @@ public final class SpaceGovernor {
         if (settingBytes != oldSettingBytes) {
             enforceLimit();
         }
+    }
+
+    private void scheduleSave() {
+        loop.schedule(SAVE_INTERVAL_NANOS, () -> server.runOnDiskThread(store::saveEvictions, this::scheduleSave));
     }
 
     private void enforceLimit() {

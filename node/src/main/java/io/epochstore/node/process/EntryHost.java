@@ -75,6 +75,7 @@ final class EntryHost implements AutoCloseable {
     /** Waits for the disk calls in progress, since the data directory is unlocked afterwards. */
     @Override
     public void close() {
+        diskExecutor.execute(store::saveEvictions);
         diskExecutor.shutdown();
         try {
             diskExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);

@@ -228,6 +228,108 @@ class EntryReplicationTest {
                 .allMatch(offer -> offer.idleMillis() >= 2 * HANDOFF_DURATION.toMillis());
     }
 
+    @Test
+    void returnsNoValueWhoseReplacementWasEvictedWhileItsHolderWasOutOfTheSet() {
+        writeValue(KEY, createValue(10));
+        publishSet(List.of(3), 0, 1, 3);
+        scheduler.runFor(HANDOFF_DURATION);
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        List.of(0, 1, 3).forEach(this::evictEntries);
+
+        incarnations[0]++;
+        publishSet(List.of(), 0, 1, 2);
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(readValue(KEY)).isNull();
+
+        publishSet(List.of(), 3, 4, 5);
+        scheduler.runFor(HANDOFF_DURATION.plusNanos(EntryPlacement.FORMER_MEMBER_NANOS));
+        assertThat(readValue(KEY)).isNull();
+    }
+
+    @Test
+    void returnsAValueThatOneReplicaHasEvicted() {
+        byte[] value = createValue(10);
+        writeValue(KEY, value);
+        scheduler.runFor(HANDOFF_DURATION);
+        evictEntries(0);
+
+        IntStream.range(0, 20).forEach(_ -> assertThat(readValue(KEY)).isEqualTo(value));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoHitFromTheOnlyReplicaThatIsNotBusy(boolean isOverloaded) {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        suspectedIds.add(2);
+        byte[] newValue = createValue(10);
+        writeValue(KEY, newValue);
+        suspectedIds.clear();
+        for (Node node : nodes.subList(0, 2)) {
+            node.transport().setRequestHandler((request, responder) -> {
+                if (isOverloaded) {
+                    responder.accept(new Response.Failure(ErrorCode.OVERLOADED, "full"));
+                } else {
+                    node.loop()
+                            .schedule(
+                                    4 * EntryLookup.STRAGGLER_DELAY_NANOS,
+                                    () -> node.server().handleRequest(request, responder));
+                }
+            });
+        }
+
+        assertThat(readValue(KEY)).isEqualTo(isOverloaded ? null : newValue);
+    }
+
+    @Test
+    void replacesTheValueOnReplicasThatLackSpaceForTheNewOne() {
+        byte[] oldValue = createValue(10);
+        writeValue(KEY, oldValue);
+        nodes.subList(0, 2).forEach(node -> node.store().setLimit(CHUNK_BYTES));
+
+        writeValue(KEY, createValue(CHUNK_BYTES));
+
+        IntStream.range(0, 20).forEach(_ -> assertThat(readValue(KEY)).isNotEqualTo(oldValue));
+    }
+
+    @Test
+    void replacesTheValueOnASetThatHasChangedDuringTheWrite() {
+        byte[] oldValue = createValue(10);
+        writeValue(KEY, oldValue);
+        EntryWriter writer = getClient().createWriter(KEY, 0);
+        assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(createValue(CHUNK_BYTES), false, callback)))
+                .isNull();
+        publishSet(List.of(), 3, 4, 5);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(createValue(1), true, callback)))
+                .isNull();
+
+        // As a node that has started since, and so knows no former member.
+        suspectedIds.addAll(List.of(0, 1, 2));
+        assertThat(readValue(KEY)).isNotEqualTo(oldValue);
+    }
+
+    @Test
+    void completesAWriteWhoseChunkTakesFourMinutes() {
+        EntryWriter writer = getClient().createWriter(KEY, 0);
+        assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(new byte[CHUNK_BYTES], false, callback)))
+                .isNull();
+        scheduler.runFor(Duration.ofMinutes(4));
+        nodes.forEach(node -> node.store().reclaimSpace());
+
+        assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(new byte[1], true, callback)))
+                .isNull();
+    }
+
+    private void evictEntries(int nodeId) {
+        EntryStore store = nodes.get(nodeId).store();
+        store.setLimit(0);
+        store.reclaimSpace();
+        store.setLimit(64 << 20);
+    }
+
     /** Gives all nodes a settled map in which both partitions have this set. */
     private void publishSet(List<Integer> deferredIds, Integer... memberIds) {
         epoch++;

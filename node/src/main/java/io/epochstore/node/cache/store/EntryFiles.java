@@ -42,8 +42,12 @@ final class EntryFiles {
 
     private final Path root;
 
+    /** Beside the directory, since it still holds if that is deleted. Damage costs hits, or is a failure like any other. */
+    private final Path evictionFile;
+
     EntryFiles(Path directory) {
         root = directory.resolve(FORMAT_DIRECTORY);
+        evictionFile = directory.resolveSibling(directory.getFileName() + "-evictions");
     }
 
     /** Returns the disk space that a value of {@code size} bytes takes. */
@@ -118,6 +122,16 @@ final class EntryFiles {
 
     void deletePartialFile(EntryId id) throws IOException {
         Files.deleteIfExists(getPath(id, PARTIAL_SUFFIX));
+    }
+
+    /** Returns the encoded {@link EvictionTable}, or no bytes. */
+    byte[] readEvictions() throws IOException {
+        return Files.exists(evictionFile) ? Files.readAllBytes(evictionFile) : new byte[0];
+    }
+
+    /** Overwrites in place, since any mixture of two versions of the table is valid. */
+    void writeEvictions(byte[] encoded) throws IOException {
+        Files.write(evictionFile, encoded, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     private static FileChannel openForWriting(Path file) throws IOException {

@@ -50,6 +50,7 @@ final class EntryIndex {
     }
 
     private final int maxEntryCount;
+    private final EvictionTable evictions;
     private final NavigableMap<EntryId, Entry> entries = new TreeMap<>();
     private final NavigableSet<Entry> entriesByUse = new TreeSet<>(
             Comparator.<Entry>comparingLong(entry -> entry.useMillis).thenComparingLong(entry -> entry.useSequence));
@@ -59,7 +60,8 @@ final class EntryIndex {
     private long reservedBytes;
     private long limitBytes;
 
-    EntryIndex(int maxEntryCount) {
+    EntryIndex(int maxEntryCount, EvictionTable evictions) {
+        this.evictions = evictions;
         this.maxEntryCount = maxEntryCount;
     }
 
@@ -92,7 +94,9 @@ final class EntryIndex {
             if (offers.size() == maxCount) {
                 break;
             }
-            offers.add(new Offer(entry.header, Math.max(0, nowMillis - entry.useMillis)));
+            if (!replacedEntries.contains(entry)) {
+                offers.add(new Offer(entry.header, Math.max(0, nowMillis - entry.useMillis)));
+            }
         }
         return offers;
     }
@@ -147,9 +151,12 @@ final class EntryIndex {
 
     /** Removes the least recently used entry if a limit is exceeded. */
     synchronized List<EntryHeader> evictEntry() {
-        return fitsLimits(0, 0) || entriesByUse.isEmpty()
-                ? List.of()
-                : removeEntry(entriesByUse.first().header.id());
+        if (fitsLimits(0, 0) || entriesByUse.isEmpty()) {
+            return List.of();
+        }
+        EntryId id = entriesByUse.first().header.id();
+        evictions.recordEviction(id);
+        return removeEntry(id);
     }
 
     synchronized List<EntryHeader> expireReplacedEntries(long nowMillis) {

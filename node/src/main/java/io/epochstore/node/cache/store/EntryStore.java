@@ -33,6 +33,11 @@ public final class EntryStore {
 
     private final EntryFiles files;
     private final EntryIndex index;
+    private final EvictionTable evictions = new EvictionTable();
+
+    /** Also the lock of the table's file. */
+    private final AtomicBoolean areEvictionsLoaded = new AtomicBoolean();
+
     private final PartialEntries partialEntries;
     private final LongSupplier wallClockMillis;
     private final AtomicLong lastMillis = new AtomicLong();
@@ -50,7 +55,8 @@ public final class EntryStore {
     public EntryStore(Path directory, long indexBytes, LongSupplier wallClockMillis) {
         this.wallClockMillis = wallClockMillis;
         files = new EntryFiles(directory);
-        index = new EntryIndex(Math.clamp(indexBytes / EntryIndex.HEAP_BYTES_PER_ENTRY, 1, Integer.MAX_VALUE));
+        index = new EntryIndex(
+                Math.clamp(indexBytes / EntryIndex.HEAP_BYTES_PER_ENTRY, 1, Integer.MAX_VALUE), evictions);
         partialEntries = new PartialEntries(files, index);
     }
 
@@ -126,13 +132,42 @@ public final class EntryStore {
         evictEntries();
     }
 
+    /** Saves what has been evicted, for the next start. */
+    public void saveEvictions() {
+        synchronized (areEvictionsLoaded) {
+            byte[] encoded = evictions.encodeIfChanged();
+            try {
+                if (encoded != null) {
+                    files.writeEvictions(encoded);
+                }
+            } catch (IOException e) {
+                LOG.warn("cannot save the cache's evictions: {}", e.toString());
+            }
+        }
+    }
+
+    private void loadEvictions() throws IOException {
+        synchronized (areEvictionsLoaded) {
+            if (!areEvictionsLoaded.getAndSet(true)) {
+                evictions.mergeEncoded(files.readEvictions());
+            }
+        }
+    }
+
     private Response lookUpEntry(Digest key) {
         EntryHeader header = findNewest(key);
         if (header == null) {
-            return MISS;
+            return createMiss(key);
         }
         recordRead(header);
-        return header.isInline() ? readChunk(header.id(), 0) : new Response.Entry(header, Payload.EMPTY);
+        Response response = header.isInline() ? readChunk(header.id(), 0) : new Response.Entry(header, Payload.EMPTY);
+        // A miss would hide the write that has just replaced this one.
+        return response instanceof Response.EntryMiss ? lookUpEntry(key) : response;
+    }
+
+    private Response createMiss(Digest key) {
+        EntryHeader bound = evictions.findBound(key);
+        return bound == null ? MISS : new Response.Entry(bound, Payload.EMPTY);
     }
 
     private void recordRead(@Nullable EntryHeader header) {
@@ -211,9 +246,11 @@ public final class EntryStore {
     private boolean shouldAccept(Offer offer) {
         EntryHeader header = offer.header();
         EntryHeader newest = findNewest(header.id().key());
+        EntryHeader bound = evictions.findBound(header.id().key());
         return checkSize(header.size()) == null
                 && (newest == null
-                        ? index.wouldKeep(header, readMillis() - offer.idleMillis())
+                        ? (bound == null || header.isNewerThan(bound.id()))
+                                && index.wouldKeep(header, readMillis() - offer.idleMillis())
                         : header.isNewerThan(newest.id()));
     }
 
@@ -264,6 +301,7 @@ public final class EntryStore {
                 return;
             }
             try {
+                loadEvictions();
                 files.scanShard(
                         shard,
                         (header, useMillis) -> deleteFiles(index.addEntry(header, Math.min(useMillis, readMillis()))));

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The values that are being received, and their space in the index. Thread-safe; every method blocks. */
 final class PartialEntries {
-    static final long IDLE_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(2);
+    /** An HTTP client may take 4 minutes for a chunk. */
+    static final long IDLE_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(6);
 
     /** Guarded by its own monitor. */
     private static final class PartialEntry {

@@ -126,6 +126,22 @@ class EntryStoreTest {
     }
 
     @Test
+    void refusesTheOfferOfAValueThatAnEvictedWriteReplacedAlsoAfterARestart() {
+        directory = directory.resolve("cache");
+        openStore();
+        EntryId oldId = createId(0);
+        writeValue(0, createValue(1));
+        store.setLimit(0);
+        store.reclaimSpace();
+        store.saveEvictions();
+        openStore();
+        EntryId newId = createId(0);
+
+        assertThat(store.handleRequest(new OfferEntries(List.of(createOffer(oldId, 0), createOffer(newId, 0)))))
+                .isEqualTo(new Response.MissingEntries(List.of(newId)));
+    }
+
+    @Test
     void acceptsRepeatedChunksAndRefusesAGap() {
         byte[] value = createValue(2 * CHUNK_BYTES + 1);
         EntryId id = createId(0);
@@ -230,7 +246,8 @@ class EntryStoreTest {
 
     private List<Integer> listPresentKeys(int keyCount) {
         return IntStream.range(0, keyCount)
-                .filter(key -> lookUpEntry(key) instanceof Response.Entry)
+                .filter(key -> lookUpEntry(key) instanceof Response.Entry entry
+                        && !entry.header().isEvictionBound())
                 .boxed()
                 .toList();
     }

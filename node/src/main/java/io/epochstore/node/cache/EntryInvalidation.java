@@ -1,0 +1,78 @@
+package io.epochstore.node.cache;
+
+import io.epochstore.client.Failed;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.EntryId;
+import io.epochstore.core.message.EntryRequest.WriteEntryChunk;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a write whose value fewer than two members of the current set have stored, since they lacked the space or the set has changed.
+ * It deletes the older values on the others, from which a read could otherwise take one.
+ */
+final class EntryInvalidation {
+    private final EntryClient client;
+    private final EntryId id;
+    private final Set<Endpoint> acknowledgers;
+    private final List<Endpoint> members;
+    private final Consumer<@Nullable Failed> callback;
+    private int pendingCount;
+    private @Nullable Failed refusal;
+
+    EntryInvalidation(EntryClient client, EntryId id, List<Endpoint> holders, Consumer<@Nullable Failed> callback) {
+        this.client = client;
+        this.id = id;
+        this.callback = callback;
+        acknowledgers = new HashSet<>(holders);
+        members = client.placement().listMembers(id.key()).stream()
+                .map(NodeInfo::endpoint)
+                .toList();
+    }
+
+    void start() {
+        List<Endpoint> targets = Stream.concat(
+                        client.placement().listWriteTargets(id.key()).stream(),
+                        client.placement().listRecentMembers(id.key()).stream())
+                .map(NodeInfo::endpoint)
+                .filter(node -> !acknowledgers.contains(node))
+                .toList();
+        if (targets.isEmpty() || (hasQuorum() && members.containsAll(targets))) {
+            callback.accept(null);
+            return;
+        }
+        pendingCount = targets.size();
+        WriteEntryChunk request = WriteEntryChunk.createTombstone(id, -1);
+        for (Endpoint target : targets) {
+            client.transport()
+                    .sendRequest(
+                            target,
+                            request.getLane(),
+                            request,
+                            EntryLookup.TIMEOUT_NANOS,
+                            response -> handleResponse(target, response));
+        }
+    }
+
+    private void handleResponse(Endpoint target, Response response) {
+        if (!(response instanceof Response.Failure failure)) {
+            acknowledgers.add(target);
+        } else if (members.contains(target) && EntryLookup.isRefusal(failure)) {
+            refusal = new Failed(failure.code(), failure.message());
+        }
+        if (--pendingCount == 0) {
+            callback.accept(hasQuorum() ? null : refusal);
+        }
+    }
+
+    private boolean hasQuorum() {
+        return members.stream().filter(acknowledgers::contains).count() >= ReplicaSet.WRITE_QUORUM;
+    }
+}
