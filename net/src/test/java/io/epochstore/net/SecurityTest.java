@@ -176,6 +176,17 @@ class SecurityTest {
     }
 
     @Test
+    void clientStopsUsingAServerWhoseCaItHasRemoved() throws IOException {
+        Transport transport =
+                new NettyTransport(fixture.clientLoop, CLUSTER_ID, ClientCredentials.load(getCaFile(), "writer"));
+        assertThat(fixture.callServer(transport, server, new Ping())).isEqualTo(Response.DONE);
+
+        Files.writeString(getCaFile(), Files.readString(foreignAuthority.getCaFile()));
+
+        waitUntil(() -> fixture.callServer(transport, server, new Ping()) instanceof Failure);
+    }
+
+    @Test
     void namesAMissingCredentialsFile() {
         assertThatThrownBy(() -> Credentials.load(directory, "node-1", false))
                 .hasMessageContaining(Credentials.CA_FILE);

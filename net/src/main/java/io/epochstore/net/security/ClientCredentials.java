@@ -5,22 +5,32 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** What the requesting end of a TLS connection trusts, and how it authenticates: with a token or a certificate. Thread-safe. */
 public final class ClientCredentials {
     private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Supplier<SslContext> context;
-    private final Runnable reloader;
+
+    /** Null if another thread reloads the context. */
+    private final @Nullable Runnable reloader;
+
     private final Predicate<MachineIdentity> isRevoked;
     private final String rpcToken;
+    private final AtomicBoolean isReloading = new AtomicBoolean();
 
     ClientCredentials(
-            Supplier<SslContext> context, Runnable reloader, Predicate<MachineIdentity> isRevoked, String rpcToken) {
+            Supplier<SslContext> context,
+            @Nullable Runnable reloader,
+            Predicate<MachineIdentity> isRevoked,
+            String rpcToken) {
         this.context = context;
         this.reloader = reloader;
         this.isRevoked = isRevoked;
@@ -29,8 +39,8 @@ public final class ClientCredentials {
 
     /**
      * Returns credentials that trust the cluster CA in the PEM file {@code caFile} and authenticate with {@code token},
-     * without surrounding white space such as the line break of a token file. They need no thread: a new connection
-     * reads the file again, at most once a second.
+     * without surrounding white space such as the line break of a token file. They need no thread of their own: each new or open
+     * connection has the file read again, at most once a second.
      */
     public static ClientCredentials load(Path caFile, String token) throws IOException {
         WatchedFiles<SslContext> context = new WatchedFiles<>(
@@ -52,7 +62,9 @@ public final class ClientCredentials {
 
     /** Returns the context for a new connection. */
     public SslContext getSslContext() {
-        reloader.run();
+        if (reloader != null) {
+            reloader.run();
+        }
         return context.get();
     }
 
@@ -68,10 +80,22 @@ public final class ClientCredentials {
      * @param targetName the process that the connection is meant for; empty for any
      */
     public ServerSession identifyServer(SSLSession session, SslContext sslContext, String targetName) {
-        return new ServerSession(
-                PeerCertificate.findCertificate(session),
-                targetName,
-                isRevoked,
-                () -> !context.get().equals(sslContext));
+        PeerCertificate server = PeerCertificate.findCertificate(session);
+        return new ServerSession(server, targetName, isRevoked, () -> {
+            reloadInBackground();
+            return !context.get().equals(sslContext) || (server != null && server.hasExpired());
+        });
+    }
+
+    /** A slow file system must not delay the loop of an open connection. */
+    private void reloadInBackground() {
+        Runnable task = reloader;
+        if (task != null && isReloading.compareAndSet(false, true)) {
+            Thread.startVirtualThread(() -> {
+                task.run();
+                LockSupport.parkNanos(MIN_RELOAD_INTERVAL_NANOS);
+                isReloading.set(false);
+            });
+        }
     }
 }

@@ -80,8 +80,7 @@ public final class Credentials implements AutoCloseable {
         revokedMachineIds =
                 new WatchedFiles<>(files -> parseRevocations(files.getFirst()), directory.resolve(REVOCATION_FILE));
         allFiles = List.of(revokedMachineIds, tokens, datagramKeys, certificate);
-        peerCredentials =
-                new ClientCredentials(() -> certificate.getValue().clientContext, () -> {}, this::isRevoked, "");
+        peerCredentials = new ClientCredentials(() -> certificate.getValue().clientContext, null, this::isRevoked, "");
         status = computeStatus();
     }
 

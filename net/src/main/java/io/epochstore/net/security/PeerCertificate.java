@@ -2,6 +2,7 @@ package io.epochstore.net.security;
 
 import io.epochstore.core.process.MachineIdentity;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -17,5 +18,9 @@ record PeerCertificate(X509Certificate certificate, MachineIdentity identity) {
         } catch (SSLPeerUnverifiedException e) {
             return null;
         }
+    }
+
+    boolean hasExpired() {
+        return Instant.now().isAfter(certificate.getNotAfter().toInstant());
     }
 }

@@ -63,7 +63,7 @@ public final class ServerSession {
                 : null;
     }
 
-    /** Whether new requests should use a new connection, since this end's certificate or CAs have changed. */
+    /** Whether new requests should use a new connection, since this end's certificate or CAs have changed, or the server's has expired. */
     public boolean isOutdated(long nowNanos) {
         if (!isReplacementScheduled && haveCredentialsChanged.getAsBoolean()) {
             isReplacementScheduled = true;
