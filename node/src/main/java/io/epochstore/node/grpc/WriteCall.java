@@ -24,7 +24,9 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
     private final BlobService service;
     private final WriteRegistry registry;
     private final GrpcCall<WriteResponse> call;
+    private final ZstdWindowScanner windowScanner = new ZstdWindowScanner();
     private ContentDecoder decoder = new ContentDecoder.Identity();
+    private long decoderBytes;
     private @Nullable ResourceName name;
     private @Nullable ResumableWrite write;
     private String nameText = "";
@@ -83,6 +85,8 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
         isProcessingMessage = true;
         if (isFirst) {
             beginWrite(name, message.getData());
+        } else if (name.isCompressed()) {
+            reserveWindow(message.getData(), () -> forwardData(message.getData()));
         } else {
             forwardData(message.getData());
         }
@@ -142,11 +146,24 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
             return;
         }
         ZstdLibrary.requireLibrary(loop);
-        int windowLog = ZstdDecoder.selectWindowLog(data);
-        call.reserveMemory(ZstdDecoder.computeMemoryBytes(windowLog, size), () -> {
-            decoder = new ZstdDecoder(windowLog, size);
+        reserveWindow(data, () -> {
+            decoder = new ZstdDecoder(size);
             attachWrite(resource, data);
         });
+    }
+
+    /** Runs {@code onReserved} once the call's memory covers the decoder's window for every frame that begins in {@code data}. */
+    private void reserveWindow(ByteString data, Runnable onReserved) {
+        long addedBytes = ZstdDecoder.computeMemoryBytes(
+                        windowScanner.scanData(data),
+                        Objects.requireNonNull(name).blob().size())
+                - decoderBytes;
+        decoderBytes += addedBytes;
+        if (addedBytes == 0) {
+            onReserved.run();
+        } else {
+            call.reserveMemory(addedBytes, onReserved);
+        }
     }
 
     private void writeSmallBlob(BlobId blob, ByteString content) {

@@ -142,6 +142,19 @@ class CacheServicesTest {
         }
     }
 
+    @Test
+    void acceptsALaterZstdFrameWithALargerWindow() {
+        ByteString half = createContent(1000).concat(ByteString.copyFrom(new byte[5_000_000]));
+        // These levels have windows of 2 MiB and 4 MiB.
+        ByteString data = ByteString.copyFrom(Zstd.compress(half.toByteArray(), 3))
+                .concat(ByteString.copyFrom(Zstd.compress(half.toByteArray(), 12)));
+        SizedDigest digest = computeDigest(half.concat(half));
+
+        client.writeData(selectZstd(createWriteName(digest)), 0, data, true).awaitResponse();
+
+        assertThat(client.readBlob(digest)).isEqualTo(half.concat(half));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesOnOtherConnectionsAfterDisconnects(boolean isCompressed) {
