@@ -45,7 +45,7 @@ public final class FileSource implements BlobSource {
 
     @Override
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-        loop.offload(() -> readToBuffer(offset, length), result -> {
+        loop.offloadFileAccess(() -> readToBuffer(offset, length), result -> {
             try {
                 callback.accept(result);
             } finally {
@@ -59,7 +59,7 @@ public final class FileSource implements BlobSource {
     /** Closes the file off the loop, since the last close of a deleted file frees its blocks. */
     @Override
     public void close() {
-        loop.offload(this::closeChannel, _ -> {});
+        loop.offloadFileAccess(this::closeChannel, _ -> {});
     }
 
     private ChunkResult readToBuffer(long offset, int length) {

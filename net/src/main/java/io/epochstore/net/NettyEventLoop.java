@@ -67,6 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final IoEventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
     private final ExecutorService workers;
+    private final ExecutorService fileWorkers;
     private final HostResolver resolver;
     private final LoopDelayMeter delayMeter;
     private final PollPacer pollPacer = new PollPacer();
@@ -98,6 +99,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         group = createGroup(createThreadFactory(threadName), 1, () -> this::pollSockets);
         nettyLoop = group.next();
         workers = createPool(createHelperFactory("worker-" + threadName), WORKER_THREAD_COUNT);
+        fileWorkers = createPool(createHelperFactory("file-" + threadName), WORKER_THREAD_COUNT);
         delayMeter = new LoopDelayMeter((SingleThreadEventLoop) nettyLoop);
     }
 
@@ -249,6 +251,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         offloadTo(workers, work, callback);
     }
 
+    @Override
+    public <T> void offloadFileAccess(Supplier<T> work, Consumer<T> callback) {
+        offloadTo(fileWorkers, work, callback);
+    }
+
     /** Closes the loop's channels and stops its threads. Waits for that unless it is called on the loop. */
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -264,6 +271,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             group.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
         workers.shutdown();
+        fileWorkers.shutdown();
     }
 
     private ThreadFactory createHelperFactory(String helperName) {

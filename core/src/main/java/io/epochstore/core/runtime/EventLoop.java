@@ -32,6 +32,11 @@ public interface EventLoop extends Executor {
     /** Runs CPU-bound {@code work} on another thread, and then passes its result to {@code callback} on the loop. */
     <T> void offload(Supplier<T> work, Consumer<T> callback);
 
+    /** As {@link #offload}, for {@code work} that blocks on a file system, whose stall must not delay CPU-bound work. */
+    default <T> void offloadFileAccess(Supplier<T> work, Consumer<T> callback) {
+        offload(work, callback);
+    }
+
     /** Runs {@code task} for the life of the loop, with {@code intervalNanos} between runs. */
     default void scheduleRepeating(long intervalNanos, Runnable task) {
         schedule(intervalNanos, () -> {

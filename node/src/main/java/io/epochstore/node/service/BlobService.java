@@ -30,6 +30,7 @@ public final class BlobService {
     final EventLoop loop;
     final ProtocolClient client;
     final SpoolDirectory spool;
+    final SpoolMonitor spoolMonitor;
     final ChunkCache chunks;
     final FingerprintTable fingerprints;
 
@@ -54,6 +55,7 @@ public final class BlobService {
         this.loop = loop;
         this.client = client;
         spool = resources.spool();
+        spoolMonitor = new SpoolMonitor(loop);
         chunks = resources.chunks();
         fingerprints = resources.fingerprints();
         this.memoryBytes = memoryBytes;

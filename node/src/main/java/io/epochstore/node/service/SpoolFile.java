@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,10 +23,17 @@ final class SpoolFile {
 
     private final EventLoop loop;
     private final SpoolDirectory directory;
+    private final SpoolMonitor monitor;
     private volatile @Nullable FileChannel channel;
     private boolean isReady = true;
 
-    SpoolFile(EventLoop loop, SpoolDirectory directory) {
+    /** Stays true after the callback of a write that has stalled. */
+    private boolean isWriting;
+
+    private boolean isClosed;
+
+    SpoolFile(EventLoop loop, SpoolDirectory directory, SpoolMonitor monitor) {
+        this.monitor = monitor;
         this.loop = loop;
         this.directory = directory;
     }
@@ -35,29 +43,63 @@ final class SpoolFile {
         return isReady;
     }
 
-    /** Writes {@code content}, which the caller keeps valid until the callback. */
+    /** See {@link SpoolDirectory#checkSpace}. */
+    void checkSpace(long byteCount, Consumer<Optional<Failed>> callback) {
+        monitor.runOperation(
+                onResult -> loop.offloadFileAccess(() -> directory.checkSpace(byteCount), onResult),
+                Optional.of(SpoolMonitor.STALLED),
+                callback);
+    }
+
+    /** Borrows {@code content}. After a stall it stays in memory only if a worker has begun to write it. */
     void appendContent(Payload content, Consumer<Optional<Failed>> callback) {
         isReady = false;
-        loop.offload(() -> directory.checkSpace(content.getLength()).or(() -> writeContent(content)), failure -> {
-            isReady = failure.isEmpty();
-            callback.accept(failure);
-        });
+        var isClaimed = new AtomicBoolean();
+        Payload retained = content.retain();
+        monitor.runOperation(
+                onResult -> startWrite(retained, isClaimed, onResult), Optional.of(SpoolMonitor.STALLED), failure -> {
+                    if (!isClaimed.getAndSet(true)) {
+                        retained.release();
+                    }
+                    isReady = failure.isEmpty();
+                    callback.accept(failure);
+                });
     }
 
     void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
-        new FileSource(loop, Objects.requireNonNull(channel), offset + length).readChunk(offset, length, callback);
+        var source = new FileSource(loop, Objects.requireNonNull(channel), offset + length);
+        monitor.runOperation(onResult -> source.readChunk(offset, length, onResult), SpoolMonitor.STALLED, callback);
     }
 
-    /** Deletes the file. No write may be pending. */
+    /** Deletes the file.  */
     void close() {
+        isClosed = true;
         FileChannel openChannel = channel;
-        if (openChannel != null) {
+        if (openChannel != null && !isWriting) {
             new FileSource(loop, openChannel, 0).close();
         }
     }
 
+    /** Whoever sets {@code isClaimed} releases {@code content}. */
+    private void startWrite(Payload content, AtomicBoolean isClaimed, Consumer<Optional<Failed>> callback) {
+        isWriting = true;
+        loop.offloadFileAccess(
+                () -> isClaimed.getAndSet(true) ? Optional.of(SpoolMonitor.STALLED) : writeContent(content),
+                failure -> {
+                    isWriting = false;
+                    if (isClosed) {
+                        close();
+                    }
+                    callback.accept(failure);
+                });
+    }
+
     private Optional<Failed> writeContent(Payload content) {
         try {
+            Optional<Failed> shortage = directory.checkSpace(content.getLength());
+            if (shortage.isPresent()) {
+                return shortage;
+            }
             FileChannel openChannel = channel;
             if (openChannel == null) {
                 openChannel = directory.createFile();
@@ -72,6 +114,8 @@ final class SpoolFile {
         } catch (IOException e) {
             LOG.warn("cannot spool an upload", e);
             return Optional.of(new Failed(ErrorCode.UNAVAILABLE, "cannot spool the upload: " + e.getMessage()));
+        } finally {
+            content.release();
         }
     }
 }

@@ -50,6 +50,7 @@ public final class Upload {
     private final UploadRequest request;
     private final Listener listener;
     private final TransferMemory memory;
+    private final SpoolFile file;
     private final UploadBuffer buffer;
     private State state = State.STARTING;
     private boolean isPaused;
@@ -68,12 +69,8 @@ public final class Upload {
         this.request = request;
         this.listener = listener;
         memory = service.createTransferMemory();
-        buffer = new UploadBuffer(
-                service.loop,
-                new SpoolFile(service.loop, service.spool),
-                memory,
-                this::advance,
-                this::handleSpoolFailure);
+        file = new SpoolFile(service.loop, service.spool, service.spoolMonitor);
+        buffer = new UploadBuffer(service.loop, file, memory, this::advance, this::handleSpoolFailure);
     }
 
     public void start() {
@@ -85,9 +82,8 @@ public final class Upload {
             finish(refusal);
         } else if (request.expectedSize() > UploadBuffer.MAX_MEMORY_BYTES) {
             buffer.startSpooling();
-            service.loop.offload(
-                    () -> service.spool.checkSpace(request.expectedSize()),
-                    failure -> failure.ifPresentOrElse(this::finish, this::beginContent));
+            file.checkSpace(
+                    request.expectedSize(), failure -> failure.ifPresentOrElse(this::finish, this::beginContent));
         } else {
             beginContent();
         }

@@ -132,6 +132,13 @@ class ConditionalRequestTest {
                 "INVALID_REQUEST");
     }
 
+    @Test
+    void refusesAPrefixThatWouldInflateAnLfsResponse() {
+        byte[] batch = "{\"operation\": \"download\", \"objects\": []}".getBytes(StandardCharsets.UTF_8);
+
+        assertError(postThroughProxy("/" + "a".repeat(7500), "/lfs/objects/batch", batch), 431, "TOO_LARGE");
+    }
+
     private HttpResponse<byte[]> postThroughProxy(String prefix, String path, byte[] body) {
         return gateway.sendRequest(gateway.createRequest(path)
                 .header("X-Forwarded-Prefix", prefix)
