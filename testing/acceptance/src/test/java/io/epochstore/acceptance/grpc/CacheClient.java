@@ -21,7 +21,6 @@ import io.epochstore.reapi.proto.WriteRequest;
 import io.epochstore.reapi.proto.WriteResponse;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -84,19 +83,18 @@ final class CacheClient implements AutoCloseable {
         if (token != null) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
         }
-        return new TestCall<>(channel.newCall(method, CallOptions.DEFAULT), headers);
+        return new TestCall<>(channel.newCall(method, CallOptions.DEFAULT), headers).requestResponses();
     }
 
     <Q, R> TestCall<Q, R> sendRequest(MethodDescriptor<Q, R> method, Q request) {
         return startCall(method).sendMessage(request).endInput();
     }
 
-    /** Sends a request whose response the client never takes. */
-    <Q, R> void sendUnreadRequest(MethodDescriptor<Q, R> method, Q request) {
-        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
-        call.start(new ClientCall.Listener<>() {}, new Metadata());
-        call.sendMessage(request);
-        call.halfClose();
+    /** Sends a request whose response stays unread until {@link TestCall#requestResponses}. */
+    <Q, R> TestCall<Q, R> sendUnreadRequest(MethodDescriptor<Q, R> method, Q request) {
+        return new TestCall<>(channel.newCall(method, CallOptions.DEFAULT), new Metadata())
+                .sendMessage(request)
+                .endInput();
     }
 
     /** Sends {@code data} from {@code offset} in several messages, and leaves the call open unless {@code isLast}. */

@@ -20,7 +20,11 @@ final class TestCall<Q, R> extends ClientCall.Listener<R> {
     TestCall(ClientCall<Q, R> call, Metadata headers) {
         this.call = call;
         call.start(this, headers);
+    }
+
+    TestCall<Q, R> requestResponses() {
         call.request(Integer.MAX_VALUE);
+        return this;
     }
 
     TestCall<Q, R> sendMessage(Q message) {

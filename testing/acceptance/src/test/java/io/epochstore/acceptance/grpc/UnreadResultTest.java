@@ -11,6 +11,8 @@ import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.GetActionResultRequest;
 import io.epochstore.reapi.proto.SizedDigest;
 import io.epochstore.reapi.proto.UpdateActionResultRequest;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -36,13 +38,14 @@ class UnreadResultTest {
                 .setActionDigest(actionDigest)
                 .build();
 
-        try (var slowClient = new CacheClient(fixture, "node-1")) {
-            for (int index = 0; index < 120; index++) {
-                slowClient.sendUnreadRequest(CacheMethods.GET_ACTION_RESULT, request);
-                // Concurrent lookups would be misses.
-                Thread.sleep(40);
-            }
+        List<TestCall<?, ?>> calls = new ArrayList<>();
+        for (int index = 0; index < 120; index++) {
+            calls.add(client.sendUnreadRequest(CacheMethods.GET_ACTION_RESULT, request));
+            // Concurrent lookups would be misses.
+            Thread.sleep(40);
         }
+        calls.forEach(TestCall::requestResponses);
+        calls.forEach(TestCall::awaitStatus);
 
         assertThat(fixture.getCluster().findProcess("node-1")).isPresent();
         Polling.waitUntil(
