@@ -294,7 +294,8 @@ public final class StorageNode implements RequestHandler {
                     sync.listHolderReports(),
                     context.store().listDamagedPartitions(),
                     sync.listLaggingPartitions(),
-                    config.credentialStatus().get());
+                    config.credentialStatus().get(),
+                    config.bootId());
         }
 
         @Override

@@ -5,14 +5,17 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One storage node.
  *
+ * @param bootId changes when its machine reboots; null if unknown, as it is before cluster version 3
  * @param version the release with which it last registered, which supports the cluster versions {@code minVersion} to {@code maxVersion}
  * @param suspectedBy the nodes whose gossip suspects this one
  * @param safeToStop whether the process may be stopped now (P8); withdrawn if that stops being true
+ * @param retiring whether an active operation retires it
  * @param reachable false while all recent pings of its RPC port have failed
  * @param lastHeartbeatEpoch null, as is the age, if this member has had no heartbeat from the node
  * @param partitionCount the partitions whose current set contains the node
@@ -29,12 +32,14 @@ public record NodeStatus(
         @JsonProperty("state") String stateName,
         @JsonProperty("health") String healthName,
         long incarnation,
+        @Nullable UUID bootId,
         String version,
         int minVersion,
         int maxVersion,
         boolean suspected,
         List<String> suspectedBy,
         boolean safeToStop,
+        boolean retiring,
         boolean diskHealthy,
         boolean reachable,
         boolean full,

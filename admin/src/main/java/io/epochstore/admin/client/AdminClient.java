@@ -44,6 +44,7 @@ public final class AdminClient implements AutoCloseable {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     private final FailoverHttpClient httpClient;
+    private final Duration retryTimeout;
 
     /**
      * Creates a client whose members and token may change between requests.
@@ -57,6 +58,7 @@ public final class AdminClient implements AutoCloseable {
             @Nullable SSLContext sslContext,
             Duration retryTimeout) {
         this.httpClient = new FailoverHttpClient(memberUrls, token, sslContext, retryTimeout);
+        this.retryTimeout = retryTimeout;
     }
 
     public AdminClient(List<URI> memberUrls, String token, @Nullable SSLContext sslContext) {
@@ -99,6 +101,23 @@ public final class AdminClient implements AutoCloseable {
     public List<NodeStatus> listFreshNodes() {
         AdminResponse<NodeList> response = sendRequest(AdminRoute.NODES);
         return response.isStale() ? List.of() : response.value().nodes();
+    }
+
+    /** Like {@link #listNodes}, but throws {@link AdminException#NO_QUORUM} if the answer stays stale. */
+    public List<NodeStatus> requireFreshNodes() {
+        long startNanos = System.nanoTime();
+        AdminResponse<NodeList> response = sendRequest(AdminRoute.NODES);
+        while (response.isStale() && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
+            Polling.sleep(FailoverHttpClient.RETRY_INTERVAL);
+            response = sendRequest(AdminRoute.NODES);
+        }
+        if (response.isStale()) {
+            throw new AdminException(
+                    503,
+                    AdminException.NO_QUORUM,
+                    "no reachable member has a majority of the ledger, so the nodes' states are unknown");
+        }
+        return response.value().nodes();
     }
 
     /** Returns the storage nodes' RPC addresses from the first member that knows any, with or without a majority. */

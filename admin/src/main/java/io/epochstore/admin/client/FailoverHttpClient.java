@@ -35,7 +35,7 @@ final class FailoverHttpClient implements AutoCloseable {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
 
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final Supplier<List<URI>> memberUrls;
     private final Supplier<String> token;

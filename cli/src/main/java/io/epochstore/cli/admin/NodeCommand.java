@@ -60,6 +60,9 @@ public final class NodeCommand {
         /** An option of {@code maintenance} alone. */
         @Nullable
         String duration;
+
+        /** An option of {@code resume} alone. */
+        boolean isMaintenanceOnly;
     }
 
     @Command(name = "list", description = "List the nodes.")
@@ -68,7 +71,8 @@ public final class NodeCommand {
             AdminResponse<NodeList> allNodes = client.sendRequest(AdminRoute.NODES);
             return selection.isEmpty()
                     ? allNodes
-                    : NodeTable.retainNodes(allNodes, selection.resolveNames(client, _ -> true));
+                    : NodeTable.retainNodes(
+                            allNodes, selection.resolveNames(allNodes.value().nodes(), _ -> true));
         });
         output.printResponse(response, list -> NodeTable.formatNodes(list.nodes()));
     }
@@ -78,7 +82,7 @@ public final class NodeCommand {
             @Mixin RequestOptions options,
             @Option(names = "--all-pending", description = "Also every PENDING node.") boolean isAllPending) {
         if (isAllPending) {
-            options.selection.racks.addAll(connection.callAdmin(AdminClient::listNodes).stream()
+            options.selection.racks.addAll(connection.callAdmin(AdminClient::requireFreshNodes).stream()
                     .map(NodeStatus::rack)
                     .distinct()
                     .toList());
@@ -105,7 +109,11 @@ public final class NodeCommand {
     }
 
     @Command(name = "resume", description = "End a maintenance or a drain.")
-    void resumeNodes(@Mixin RequestOptions options) {
+    void resumeNodes(
+            @Mixin RequestOptions options,
+            @Option(names = "--maintenance-only", description = "End no drain of the selected racks and hosts.")
+                    boolean isMaintenanceOnly) {
+        options.isMaintenanceOnly = isMaintenanceOnly;
         runOperation(OperationType.RESUME, options, List.of());
     }
 
@@ -144,8 +152,17 @@ public final class NodeCommand {
             throw new CommandException(ExitCode.USAGE, "no node is selected; pass NAME..., --host or --rack");
         }
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
-            List<String> names = options.selection.resolveNames(client, node -> isApplicable(type, node));
+            List<NodeStatus> nodes = options.selection.hasGroups() ? client.requireFreshNodes() : List.of();
+            List<String> names = type == OperationType.RESUME
+                    ? selectResumedNames(options, nodes)
+                    : options.selection.resolveNames(nodes, node -> isApplicable(type, node));
+            boolean isGroupStop = type == OperationType.MAINTENANCE && options.selection.hasGroups();
             if (names.isEmpty() && digests.isEmpty()) {
+                if (isGroupStop && (options.isDryRun || options.isDetached)) {
+                    StopCheck.checkSafeToStop(options.selection, nodes);
+                } else if (isGroupStop) {
+                    StopCheck.waitUntilSafeToStop(client, options.selection, options.waiter.timeout);
+                }
                 output.printResult(
                         Map.of("state", "done", "nodes", names),
                         () -> "nothing to do: the command applies to no selected node");
@@ -169,10 +186,42 @@ public final class NodeCommand {
             if (!options.isDetached && !operation.isFinished()) {
                 Output.printProgress(OperationText.formatTitle(operation) + ": accepted; Ctrl-C ends only the wait");
             }
-            output.printResponse(
-                    options.isDetached ? response : options.waiter.waitUntilDone(client, operation.id()),
-                    OperationText::formatSummary);
+            if (!options.isDetached) {
+                long startNanos = System.nanoTime();
+                response = options.waiter.waitUntilDone(client, operation.id());
+                if (isGroupStop) {
+                    Duration remainingTime = options.waiter.timeout.minusNanos(System.nanoTime() - startNanos);
+                    StopCheck.waitUntilSafeToStop(
+                            client, options.selection, Duration.ofSeconds(Math.max(0, remainingTime.toSeconds())));
+                }
+            }
+            output.printResponse(response, OperationText::formatSummary);
         }
+    }
+
+    /** In a rack or host, a resume ends the maintenance, or the drains if there is none. It never cancels a retire. */
+    private static List<String> selectResumedNames(RequestOptions options, List<NodeStatus> nodes) {
+        NodeSelection selection = options.selection;
+        List<String> candidateNames = selection.resolveNames(nodes, node -> isApplicable(OperationType.RESUME, node));
+        boolean isMaintenanceOnly = options.isMaintenanceOnly
+                || nodes.stream().anyMatch(node -> isInMaintenance(node) && candidateNames.contains(node.name()));
+        List<String> names = selection.resolveNames(
+                nodes,
+                node -> isMaintenanceOnly
+                        ? isInMaintenance(node)
+                        : candidateNames.contains(node.name()) && !node.retiring());
+        List<String> skippedNames =
+                candidateNames.stream().filter(name -> !names.contains(name)).toList();
+        if (!skippedNames.isEmpty()) {
+            Output.printProgress(
+                    "the drain or retire of %s stays in force; to end it, resume them by name".formatted(skippedNames));
+        }
+        return names;
+    }
+
+    private static boolean isInMaintenance(NodeStatus node) {
+        NodeState state = node.state();
+        return state != null && state.isMaintenance();
     }
 
     /**
@@ -185,8 +234,7 @@ public final class NodeCommand {
             case ADD -> state == NodeState.PENDING;
             case DRAIN -> state != NodeState.PENDING && state != NodeState.RETIRED;
             case MAINTENANCE -> state == null || state == NodeState.ACTIVE || state.isMaintenance();
-            case RESUME ->
-                (state != null && state.isMaintenance()) || state == NodeState.DRAINING || state == NodeState.DRAINED;
+            case RESUME -> isInMaintenance(node) || state == NodeState.DRAINING || state == NodeState.DRAINED;
             case RETIRE -> state != NodeState.RETIRED;
             case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
         };

@@ -1,7 +1,6 @@
 package io.epochstore.cli.admin;
 
 import io.epochstore.admin.api.NodeStatus;
-import io.epochstore.admin.client.AdminClient;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
@@ -33,12 +32,15 @@ final class NodeSelection {
     List<String> hosts = new ArrayList<>();
 
     boolean isEmpty() {
-        return names.isEmpty() && racks.isEmpty() && hosts.isEmpty();
+        return names.isEmpty() && !hasGroups();
+    }
+
+    boolean hasGroups() {
+        return !racks.isEmpty() || !hosts.isEmpty();
     }
 
     /** Returns the named nodes, and those of the racks and hosts for which {@code isApplicable} holds. */
-    List<String> resolveNames(AdminClient client, Predicate<NodeStatus> isApplicable) {
-        List<NodeStatus> nodes = racks.isEmpty() && hosts.isEmpty() ? List.of() : client.listNodes();
+    List<String> resolveNames(List<NodeStatus> nodes, Predicate<NodeStatus> isApplicable) {
         Stream<NodeStatus> groupNodes = Stream.concat(
                 racks.stream().flatMap(rack -> selectGroup(nodes, "rack", NodeStatus::rack, rack)),
                 hosts.stream().flatMap(host -> selectGroup(nodes, "host", NodeStatus::host, host)));

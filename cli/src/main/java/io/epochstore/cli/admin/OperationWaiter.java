@@ -10,7 +10,9 @@ import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
 import io.epochstore.core.map.OperationState;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Option;
 
 /** Waits for operations and shows their progress. Neither a timeout nor Ctrl-C affects the operation. */
@@ -51,5 +53,17 @@ final class OperationWaiter {
                     response.document());
         }
         return response;
+    }
+
+    /** Says what it waits for, unless {@code condition} holds at once. */
+    static void waitUntil(AdminClient client, String description, Duration timeout, BooleanSupplier condition) {
+        AtomicBoolean isAnnounced = new AtomicBoolean();
+        client.waitUntil(description, timeout, () -> {
+            boolean isMet = condition.getAsBoolean();
+            if (!isMet && !isAnnounced.getAndSet(true)) {
+                Output.printProgress("waiting for " + description);
+            }
+            return isMet;
+        });
     }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one run of the operator's command may stop: a host with all of its nodes, or a single node.
@@ -23,7 +24,7 @@ record PatchTarget(String name, List<NodeStatus> nodes) {
                 .filter(node -> node.state() != NodeState.RETIRED)
                 .sorted(Comparator.comparing(NodeStatus::rack).thenComparing(NodeStatus::name))
                 .collect(Collectors.groupingBy(
-                        node -> isPerNode ? node.name() : node.host(), LinkedHashMap::new, Collectors.toList()))
+                        node -> getTargetName(node, isPerNode), LinkedHashMap::new, Collectors.toList()))
                 .entrySet()
                 .stream()
                 .map(entry -> new PatchTarget(entry.getKey(), entry.getValue()))
@@ -31,9 +32,27 @@ record PatchTarget(String name, List<NodeStatus> nodes) {
                 .toList();
     }
 
+    private static String getTargetName(NodeStatus node, boolean isPerNode) {
+        return isPerNode ? node.name() : node.host();
+    }
+
+    /** Returns this target with the nodes that it has in {@code allNodes}. */
+    PatchTarget selectNodes(List<NodeStatus> allNodes, boolean isPerNode) {
+        return new PatchTarget(
+                name,
+                allNodes.stream()
+                        .filter(node -> node.state() != NodeState.RETIRED
+                                && getTargetName(node, isPerNode).equals(name))
+                        .sorted(Comparator.comparing(NodeStatus::name))
+                        .toList());
+    }
+
+    static Stream<NodeStatus> streamNodes(List<PatchTarget> targets) {
+        return targets.stream().flatMap(target -> target.nodes.stream());
+    }
+
     static List<String> listActiveNames(List<PatchTarget> targets) {
-        return targets.stream()
-                .flatMap(target -> target.nodes.stream())
+        return streamNodes(targets)
                 .filter(node -> node.state() == NodeState.ACTIVE)
                 .map(NodeStatus::name)
                 .toList();

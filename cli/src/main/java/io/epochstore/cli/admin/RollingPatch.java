@@ -1,30 +1,34 @@
 package io.epochstore.cli.admin;
 
+import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.LedgerStatus;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
+import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Output;
 import io.epochstore.common.WaitTimeoutException;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.process.BootId;
 import io.epochstore.core.version.ProcessVersion;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -59,6 +63,11 @@ final class RollingPatch {
     boolean isRestartSkipped;
 
     @Option(
+            names = "--no-reboot",
+            description = "The command restarts the nodes, but not their machine, so do not wait for a reboot.")
+    boolean isRebootSkipped;
+
+    @Option(
             names = "--restart-timeout",
             paramLabel = "DURATION",
             description = "How long a patched host's nodes and ledger members may take to return. Default: 20m.")
@@ -79,10 +88,10 @@ final class RollingPatch {
     /** Returns the node names of each batch, if the cluster stayed as it is. Throws the refusal of an unsafe batch. */
     List<List<String>> planBatches(AdminClient client) {
         List<PatchTarget> remainingTargets = new ArrayList<>(selectTargets(client));
-        Set<String> memberHosts = listMemberHosts(client);
+        MemberLocations members = locateMembers(client);
         List<List<String>> batches = new ArrayList<>();
         while (!remainingTargets.isEmpty()) {
-            List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
+            List<PatchTarget> batch = selectBatch(client, remainingTargets, members);
             List<String> names = PatchTarget.listActiveNames(batch);
             client.previewOperation(OperationRequest.of(OperationType.MAINTENANCE, names));
             batches.add(names);
@@ -96,17 +105,18 @@ final class RollingPatch {
         if (script.isBlank()) {
             throw new CommandException(ExitCode.USAGE, "--command is required, except with --dry-run");
         }
-        List<PatchTarget> allTargets = selectTargets(client);
-        List<PatchTarget> remainingTargets = new ArrayList<>(allTargets);
+        List<PatchTarget> remainingTargets = new ArrayList<>(selectTargets(client));
+        List<String> patchedNames = new ArrayList<>();
         try {
             while (!remainingTargets.isEmpty()) {
-                patchNextBatch(client, remainingTargets);
+                patchedNames.addAll(patchNextBatch(client, remainingTargets));
+                refreshTargets(client, remainingTargets);
             }
         } catch (RuntimeException e) {
             Output.printProgress("not patched: " + String.join(" ", PatchTarget.listActiveNames(remainingTargets)));
             throw e;
         }
-        return PatchTarget.listActiveNames(allTargets);
+        return patchedNames;
     }
 
     /** Checks the whole selection first, so that a mistyped name does not end the patch halfway. */
@@ -116,10 +126,10 @@ final class RollingPatch {
         }
         clusterVersion = VersionCheck.checkClusterVersion(client);
         Predicate<NodeStatus> isActive = node -> node.state() == NodeState.ACTIVE;
-        List<NodeStatus> nodes = client.listNodes();
+        List<NodeStatus> nodes = client.requireFreshNodes();
         List<String> activeNames =
                 nodes.stream().filter(isActive).map(NodeStatus::name).toList();
-        List<String> names = selection.isEmpty() ? activeNames : selection.resolveNames(client, isActive);
+        List<String> names = selection.isEmpty() ? activeNames : selection.resolveNames(nodes, isActive);
         List<String> invalidNames =
                 names.stream().filter(name -> !activeNames.contains(name)).toList();
         if (!invalidNames.isEmpty()) {
@@ -128,30 +138,42 @@ final class RollingPatch {
         return PatchTarget.groupNodes(nodes, names, isPerNode);
     }
 
-    private void patchNextBatch(AdminClient client, List<PatchTarget> remainingTargets) {
-        Set<String> memberHosts = listMemberHosts(client);
-        List<PatchTarget> batch = selectBatch(client, remainingTargets, memberHosts);
-        if (batch.stream().anyMatch(target -> memberHosts.contains(target.name()))) {
-            waitForRestart(client, "all ledger members to respond", () -> areAllMembersReady(client));
-        }
-        Map<String, NodeStatus> oldNodesByName = enterMaintenance(client, batch);
+    /** Gives {@code targets} their present nodes, and removes those that have none left. */
+    private void refreshTargets(AdminClient client, List<PatchTarget> targets) {
+        OperationWaiter.waitUntil(client, "a majority of the ledger", waiter.timeout, () -> {
+            List<NodeStatus> nodes = targets.isEmpty() ? List.of() : client.requireFreshNodes();
+            targets.replaceAll(target -> target.selectNodes(nodes, isPerNode));
+            targets.removeIf(target -> target.nodes().isEmpty());
+            return true;
+        });
+    }
+
+    /** Returns the names of the patched nodes. */
+    private List<String> patchNextBatch(AdminClient client, List<PatchTarget> remainingTargets) {
+        List<PatchTarget> batch = new ArrayList<>(selectBatch(client, remainingTargets, locateMembers(client)));
+        Set<String> maintainedNames = prepareStop(client, batch);
 
         List<PatchTarget> succeededTargets = runScripts(batch);
+        List<String> names = PatchTarget.streamNodes(succeededTargets)
+                .map(NodeStatus::name)
+                .filter(maintainedNames::contains)
+                .toList();
         if (!succeededTargets.isEmpty()) {
-            List<String> names = PatchTarget.listActiveNames(succeededTargets);
             if (!isRestartSkipped) {
                 // `reboot` returns before the nodes stop. Resuming them then would let the stop overlap the next batch.
-                waitForRestart(client, names + " to restart", () -> haveRestarted(client, names, oldNodesByName));
+                waitForNodes(client, succeededTargets, maintainedNames);
             }
-            remainingTargets.removeAll(succeededTargets);
-            resumeNodes(client, names);
+            succeededTargets.forEach(
+                    patched -> remainingTargets.removeIf(target -> target.name().equals(patched.name())));
+            resumeNodes(client, succeededTargets, names);
             Output.printProgress("patched %s; %d nodes left"
                     .formatted(
                             String.join(", ", names),
                             PatchTarget.listActiveNames(remainingTargets).size()));
         }
-        List<String> failedNames = PatchTarget.listActiveNames(
-                batch.stream().filter(remainingTargets::contains).toList());
+        batch.removeAll(succeededTargets);
+        List<String> failedNames =
+                PatchTarget.streamNodes(batch).map(NodeStatus::name).toList();
         if (!failedNames.isEmpty()) {
             throw new CommandException(
                     ExitCode.ERROR,
@@ -159,22 +181,24 @@ final class RollingPatch {
                     "the command failed for %s; they stay in maintenance until `epochstore node resume`"
                             .formatted(failedNames));
         }
+        return names;
     }
 
     /**
      * Extends the batch while the ledger would accept it, with at most one host of a ledger member. The first target is
      * always included: if it is unsafe, its request is refused with the blockers, which the operator needs to see.
      */
-    private List<PatchTarget> selectBatch(AdminClient client, List<PatchTarget> targets, Set<String> memberHosts) {
+    private List<PatchTarget> selectBatch(AdminClient client, List<PatchTarget> targets, MemberLocations members) {
         int targetCount = 1;
         while (targetCount < Math.min(batchSize, targets.size())) {
             List<PatchTarget> batch = targets.subList(0, targetCount + 1);
             if (batch.stream()
-                                    .map(PatchTarget::name)
-                                    .filter(memberHosts::contains)
+                                    .map(members::listMemberNames)
+                                    .filter(names -> !names.isEmpty())
+                                    .distinct()
                                     .count()
                             > 1
-                    || !isAccepted(client, OperationType.MAINTENANCE, PatchTarget.listActiveNames(batch))) {
+                    || !isMaintenanceAccepted(client, PatchTarget.listActiveNames(batch))) {
                 break;
             }
             targetCount++;
@@ -182,14 +206,55 @@ final class RollingPatch {
         return List.copyOf(targets.subList(0, targetCount));
     }
 
-    /** Returns the nodes of {@code batch} as they were once all were safe to stop. */
-    private Map<String, NodeStatus> enterMaintenance(AdminClient client, List<PatchTarget> batch) {
-        waiter.waitUntilDone(
-                client, submitOperation(client, OperationType.MAINTENANCE, PatchTarget.listActiveNames(batch)));
-        List<String> names = batch.stream()
-                .flatMap(target -> target.listNodeNames().stream())
+    /**
+     * Waits until the script may stop {@code batch}, and updates its nodes to that moment. Returns the names of those for
+     * which it has requested maintenance.
+     */
+    private Set<String> prepareStop(AdminClient client, List<PatchTarget> batch) {
+        Set<String> maintainedNames = new HashSet<>();
+        do {
+            waitForRestart(client, "all ledger members to respond", () -> canLedgerTolerateStop(client, batch));
+            List<String> names = listUnmaintainedNames(batch, maintainedNames);
+            if (!names.isEmpty()) {
+                waiter.waitUntilDone(client, requestMaintenance(client, names));
+                maintainedNames.addAll(names);
+            }
+            waitUntilSafeToStop(client, batch, maintainedNames);
+        } while (!listUnmaintainedNames(batch, maintainedNames).isEmpty() || !canLedgerTolerateStop(client, batch));
+        return maintainedNames;
+    }
+
+    private static List<String> listUnmaintainedNames(List<PatchTarget> batch, Set<String> maintainedNames) {
+        return PatchTarget.listActiveNames(batch).stream()
+                .filter(name -> !maintainedNames.contains(name))
                 .toList();
-        return waitUntilSafeToStop(client, names);
+    }
+
+    /** Also returns once {@code batch} has another node that needs maintenance. */
+    private void waitUntilSafeToStop(AdminClient client, List<PatchTarget> batch, Set<String> maintainedNames) {
+        List<String> names =
+                PatchTarget.streamNodes(batch).map(NodeStatus::name).toList();
+        OperationWaiter.waitUntil(client, names + " to be safe to stop", waiter.timeout, () -> {
+            refreshTargets(client, batch);
+            List<NodeStatus> unsafeNodes = PatchTarget.streamNodes(batch)
+                    .filter(node -> !node.safeToStop())
+                    .toList();
+            unsafeNodes.stream()
+                    .filter(node -> maintainedNames.contains(node.name()))
+                    .forEach(StopCheck::checkNotActive);
+            return (unsafeNodes.isEmpty() && PatchTarget.streamNodes(batch).noneMatch(this::awaitsBootId))
+                    || !listUnmaintainedNames(batch, maintainedNames).isEmpty();
+        });
+    }
+
+    /** A member that has just started learns the boot ID from the node's next heartbeat. */
+    private boolean awaitsBootId(NodeStatus node) {
+        return !isPerNode
+                && !isRebootSkipped
+                && !isRestartSkipped
+                && node.health() == NodeHealth.UP
+                && node.bootId() == null
+                && node.heartbeatAgeMillis() == null;
     }
 
     /** Runs the script for all targets at once, and returns those for which it succeeded. */
@@ -200,49 +265,77 @@ final class RollingPatch {
         return List.copyOf(processes.keySet());
     }
 
-    /** Waits for a quorum first, since the command may have restarted a ledger member too. */
-    private void resumeNodes(AdminClient client, List<String> names) {
+    /**
+     * Resumes those of {@code names} that nobody has drained or retired meanwhile. Waits for a quorum first, since the
+     * command may have restarted a ledger member too.
+     */
+    private void resumeNodes(AdminClient client, List<PatchTarget> targets, List<String> names) {
+        Set<NodeState> removedStates = EnumSet.of(NodeState.DRAINING, NodeState.DRAINED, NodeState.RETIRED);
+        List<PatchTarget> refreshedTargets = new ArrayList<>(targets);
+        refreshTargets(client, refreshedTargets);
+        List<String> resumedNames = PatchTarget.streamNodes(refreshedTargets)
+                .filter(node -> names.contains(node.name()) && !removedStates.contains(node.state()))
+                .map(NodeStatus::name)
+                .toList();
+        if (resumedNames.isEmpty()) {
+            return;
+        }
         AtomicLong operationId = new AtomicLong();
-        waitUntil(client, "the ledger to accept the resume of " + names, waiter.timeout, () -> {
-            boolean isAccepted = isAccepted(client, OperationType.RESUME, names);
-            if (isAccepted) {
-                operationId.set(submitOperation(client, OperationType.RESUME, names));
-            }
-            return isAccepted;
+        // With a key for each attempt, a delayed one could end a later maintenance.
+        String idempotencyKey = UUID.randomUUID().toString();
+        OperationRequest request =
+                OperationRequest.of(OperationType.RESUME, resumedNames).withReason(reason);
+        OperationWaiter.waitUntil(client, "the ledger to accept the resume of " + resumedNames, waiter.timeout, () -> {
+            operationId.set(client.submitOperation(request, idempotencyKey).id());
+            return true;
         });
         waiter.waitUntilDone(client, operationId.get());
     }
 
-    /** Waits for a fresh list in which all of {@code names} are safe to stop, and returns those nodes by name. */
-    private Map<String, NodeStatus> waitUntilSafeToStop(AdminClient client, List<String> names) {
-        Map<String, NodeStatus> nodesByName = new LinkedHashMap<>();
-        waitUntil(client, names + " to be safe to stop", waiter.timeout, () -> {
-            nodesByName.clear();
-            client.listFreshNodes().stream()
-                    .filter(node -> names.contains(node.name()) && node.safeToStop())
-                    .forEach(node -> nodesByName.put(node.name(), node));
-            return nodesByName.keySet().containsAll(names);
+    /** Waits for the nodes in {@code maintainedNames}, or for the running ones of a target that has none of those. */
+    private void waitForNodes(AdminClient client, List<PatchTarget> targets, Set<String> maintainedNames) {
+        Map<String, NodeStatus> oldNodesByName = new LinkedHashMap<>();
+        for (PatchTarget target : targets) {
+            boolean isMaintained = !Collections.disjoint(target.listNodeNames(), maintainedNames);
+            target.nodes().stream()
+                    .filter(node ->
+                            isMaintained ? maintainedNames.contains(node.name()) : node.health() == NodeHealth.UP)
+                    .forEach(node -> oldNodesByName.put(node.name(), node));
+        }
+        List<String> names = List.copyOf(oldNodesByName.keySet());
+        String suffix = oldNodesByName.values().stream().anyMatch(this::expectsReboot)
+                ? " after a reboot (use --no-reboot for a command that does not reboot)"
+                : "";
+        waitForRestart(client, names + " to restart" + suffix, () -> {
+            VersionCheck.checkNodes(client, names);
+            return client.listFreshNodes().stream()
+                            .filter(node -> {
+                                NodeStatus old = oldNodesByName.get(node.name());
+                                return old != null && hasRestarted(old, node);
+                            })
+                            .count()
+                    == names.size();
         });
-        return nodesByName;
     }
 
-    private static boolean haveRestarted(
-            AdminClient client, List<String> names, Map<String, NodeStatus> oldNodesByName) {
-        VersionCheck.checkNodes(client, names);
-        return client.listFreshNodes().stream()
-                .filter(node -> {
-                    NodeStatus old = oldNodesByName.get(node.name());
-                    return old != null && node.incarnation() > old.incarnation();
-                })
-                .map(NodeStatus::name)
-                .toList()
-                .containsAll(names);
+    /** A script can restart a node before the reboot that it has scheduled, so only a new boot ID shows that reboot. */
+    private boolean hasRestarted(NodeStatus old, NodeStatus node) {
+        UUID bootId = node.bootId();
+        return node.incarnation() > old.incarnation()
+                && (!expectsReboot(old) || (bootId != null && !bootId.equals(old.bootId())));
+    }
+
+    /** This process would not outlast a reboot of its own machine, which runs the nodes of a local cluster. */
+    private boolean expectsReboot(NodeStatus node) {
+        UUID bootId = node.bootId();
+        return !isPerNode && !isRebootSkipped && bootId != null && !bootId.equals(BootId.CURRENT);
     }
 
     /** A process that cannot run the committed version exits, often before it has reached the ledger. */
     private void waitForRestart(AdminClient client, String description, BooleanSupplier condition) {
         try {
-            waitUntil(client, description, Collections.min(List.of(restartTimeout, waiter.timeout)), condition);
+            OperationWaiter.waitUntil(
+                    client, description, Collections.min(List.of(restartTimeout, waiter.timeout)), condition);
         } catch (WaitTimeoutException e) {
             throw new CommandException(
                     ExitCode.TIMEOUT,
@@ -251,27 +344,18 @@ final class RollingPatch {
         }
     }
 
-    /** Says what it waits for, unless {@code condition} holds at once. */
-    private static void waitUntil(AdminClient client, String description, Duration timeout, BooleanSupplier condition) {
-        AtomicBoolean isAnnounced = new AtomicBoolean();
-        client.waitUntil(description, timeout, () -> {
-            boolean isMet = condition.getAsBoolean();
-            if (!isMet && !isAnnounced.getAndSet(true)) {
-                Output.printProgress("waiting for " + description);
-            }
-            return isMet;
-        });
-    }
-
     /** Returns the operation's ID. */
-    private long submitOperation(AdminClient client, OperationType type, List<String> names) {
-        return client.submitOperation(OperationRequest.of(type, names).withReason(reason))
+    private long requestMaintenance(AdminClient client, List<String> names) {
+        return client.submitOperation(
+                        OperationRequest.of(OperationType.MAINTENANCE, names).withReason(reason))
                 .id();
     }
 
-    private static boolean isAccepted(AdminClient client, OperationType type, List<String> names) {
+    private static boolean isMaintenanceAccepted(AdminClient client, List<String> names) {
         try {
-            client.previewOperation(OperationRequest.of(type, names));
+            if (!names.isEmpty()) {
+                client.previewOperation(OperationRequest.of(OperationType.MAINTENANCE, names));
+            }
             return true;
         } catch (AdminException e) {
             if (!e.isRefusal()) {
@@ -281,19 +365,24 @@ final class RollingPatch {
         }
     }
 
-    /** Returns the hosts on which the command may stop a ledger member. */
-    private Set<String> listMemberHosts(AdminClient client) {
-        if (isPerNode) {
-            return Set.of();
-        }
-        return client.getLedgerStatus().members().stream()
-                .map(member -> URI.create(member.adminUrl()).getHost())
-                .collect(Collectors.toSet());
+    private MemberLocations locateMembers(AdminClient client) {
+        return new MemberLocations(
+                isPerNode ? List.of() : client.getLedgerStatus().members());
     }
 
-    private static boolean areAllMembersReady(AdminClient client) {
-        return client.getLedgerStatus().members().stream()
-                .allMatch(member ->
-                        member.role() == LedgerStatus.Role.LEADER || member.role() == LedgerStatus.Role.FOLLOWER);
+    /** Whether {@code batch} has no ledger member, or all members respond. */
+    private boolean canLedgerTolerateStop(AdminClient client, List<PatchTarget> batch) {
+        if (isPerNode) {
+            return true;
+        }
+        AdminResponse<LedgerStatus> response = client.sendRequest(AdminRoute.MEMBERS);
+        LedgerStatus ledger = response.value();
+        MemberLocations members = new MemberLocations(ledger.members());
+        boolean areAllReady = !ledger.changing()
+                && ledger.members().stream()
+                        .allMatch(member -> member.role() == LedgerStatus.Role.LEADER
+                                || member.role() == LedgerStatus.Role.FOLLOWER);
+        return !response.isStale()
+                && (areAllReady || batch.stream().map(members::listMemberNames).allMatch(List::isEmpty));
     }
 }

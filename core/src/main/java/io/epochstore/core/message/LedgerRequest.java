@@ -48,6 +48,7 @@ public sealed interface LedgerRequest extends Request {
      * @param damagedPartitions those with a copy that is known to be damaged or unreadable
      * @param laggingPartitions the node's current partitions in which sync has been behind for several seconds
      * @param credentials null without TLS
+     * @param bootId of the node's machine, or null if that has none
      */
     @Tag(31)
     record Heartbeat(
@@ -63,7 +64,8 @@ public sealed interface LedgerRequest extends Request {
             List<HolderReport> holderReports,
             List<Integer> damagedPartitions,
             List<Integer> laggingPartitions,
-            @Nullable CredentialStatus credentials)
+            @Nullable CredentialStatus credentials,
+            @Since(3) @Nullable UUID bootId)
             implements LedgerRequest {
         /** Creates the heartbeat of a node without credentials. */
         public Heartbeat(
@@ -92,6 +94,7 @@ public sealed interface LedgerRequest extends Request {
                     holderReports,
                     damagedPartitions,
                     laggingPartitions,
+                    null,
                     null);
         }
     }

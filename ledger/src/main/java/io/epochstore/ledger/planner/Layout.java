@@ -168,7 +168,7 @@ public final class Layout {
             return NO_NODE;
         }
         boolean isUsedElsewhere = isUsed(partition, originId) && getMemberId(partition, slot) != originId;
-        return isUsedElsewhere || state.getNodeRecord(originId).isFillCancelled() ? NO_NODE : originId;
+        return isUsedElsewhere || state.getNodeRecord(originId).isRestoreCancelled() ? NO_NODE : originId;
     }
 
     /** Returns the slot after {@code slot} for {@code index} 0, and the one after that for 1. */

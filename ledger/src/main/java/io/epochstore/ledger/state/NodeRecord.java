@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of its latest process, or null if that ran version 1
  * @param supersededIncarnation its incarnation before its latest registration, or 0
  * @param maintenanceDurationNanos the duration that its latest maintenance was given, or 0 for {@code maintenance_timeout}
+ * @param isEvacuatedSinceCancel whether the origins that name it are all newer than the cancellation
  */
 public record NodeRecord(
         UUID startId,
@@ -23,8 +24,9 @@ public record NodeRecord(
         boolean isFillCancelled,
         @Since(2) @Nullable ProcessVersion version,
         @Since(2) long supersededIncarnation,
-        @Since(2) long maintenanceDurationNanos) {
-    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0, 0);
+        @Since(2) long maintenanceDurationNanos,
+        @Since(3) boolean isEvacuatedSinceCancel) {
+    static final NodeRecord NEW = new NodeRecord(new UUID(0, 0), MovedBytes.NONE, false, false, null, 0, 0, false);
 
     public NodeRecord withProcess(UUID newStartId, @Nullable ProcessVersion newVersion, long newSupersededIncarnation) {
         return new NodeRecord(
@@ -34,7 +36,8 @@ public record NodeRecord(
                 isFillCancelled,
                 newVersion,
                 newSupersededIncarnation,
-                maintenanceDurationNanos);
+                maintenanceDurationNanos,
+                isEvacuatedSinceCancel);
     }
 
     NodeRecord withMovedBytes(MovedBytes newMovedBytes) {
@@ -45,7 +48,8 @@ public record NodeRecord(
                 isFillCancelled,
                 version,
                 supersededIncarnation,
-                maintenanceDurationNanos);
+                maintenanceDurationNanos,
+                isEvacuatedSinceCancel);
     }
 
     public NodeRecord withFlags(boolean newIsMaintenanceExpired, boolean newIsFillCancelled) {
@@ -56,7 +60,8 @@ public record NodeRecord(
                 newIsFillCancelled,
                 version,
                 supersededIncarnation,
-                maintenanceDurationNanos);
+                maintenanceDurationNanos,
+                isEvacuatedSinceCancel && newIsFillCancelled);
     }
 
     public NodeRecord withMaintenanceDuration(long newDurationNanos) {
@@ -67,6 +72,24 @@ public record NodeRecord(
                 isFillCancelled,
                 version,
                 supersededIncarnation,
-                newDurationNanos);
+                newDurationNanos,
+                isEvacuatedSinceCancel);
+    }
+
+    NodeRecord withEvacuationSinceCancel() {
+        return new NodeRecord(
+                startId,
+                movedBytes,
+                isMaintenanceExpired,
+                isFillCancelled,
+                version,
+                supersededIncarnation,
+                maintenanceDurationNanos,
+                true);
+    }
+
+    /** Whether a cancellation keeps the slots whose origin it is from returning to it. */
+    public boolean isRestoreCancelled() {
+        return isFillCancelled && !isEvacuatedSinceCancel;
     }
 }

@@ -60,12 +60,7 @@ final class OperationEnd {
 
     private static void forgetHolders(Draft draft, Set<Integer> nodeIds) {
         draft.changeAssignments(nodeIds, (_, assignment) -> Assignments.withoutFormerHolders(assignment, nodeIds));
-        for (int partition : draft.getBase().partitionIndex().streamIrregular().toArray()) {
-            PartitionRecord record = draft.getPartitionRecord(partition);
-            if (record.originIds().stream().anyMatch(nodeIds::contains)) {
-                draft.putPartitionRecord(partition, record.withoutOrigins(nodeIds));
-            }
-        }
+        Replacement.removeOrigins(draft, nodeIds);
     }
 
     /**
@@ -101,6 +96,7 @@ final class OperationEnd {
                 draft.setRetiring(nodeId, false);
             }
         }
+        Replacement.supersedeSetsAfterMaintenance(draft, nodeIds);
         Operation cancelled = operation.withEnd(OperationState.CANCELLED, command.timeMillis(), List.of());
         draft.putOperation(cancelled);
         String reason = "operation %d (%s)"
@@ -118,7 +114,9 @@ final class OperationEnd {
         NodeRecord record = draft.getNodeRecord(node.id());
         if (!type.isRemoval()) {
             draft.putNodeRecord(node.id(), record.withFlags(false, true));
-        } else if (node.state() == NodeState.DRAINING || node.state() == NodeState.ENTERING_MAINTENANCE) {
+        } else if (node.state() == NodeState.DRAINING
+                || node.state() == NodeState.ENTERING_MAINTENANCE
+                || (node.state() == NodeState.DRAINED && type == OperationType.RETIRE && draft.hasVersion3Rules())) {
             draft.putNode(node.withState(NodeState.ACTIVE, 0));
             draft.putNodeRecord(node.id(), record.withFlags(false, false));
         }

@@ -47,6 +47,7 @@ final class OperationStart {
             if (request.idempotencyKey() == null
                     && (request.type() != OperationType.DECLARE_LOSS || draft.isVersion1())
                     && isSameRequest(active)
+                    && !(draft.hasVersion3Rules() && changesDuration())
                     && active.nodeIds().size() == nodeIds.size()) {
                 return Transition.createWithoutEpoch(state, new Outcome.Decided(active));
             }
@@ -85,6 +86,12 @@ final class OperationStart {
                 && new TreeSet<>(other.nodeNames()).equals(new TreeSet<>(request.nodeNames()))
                 && other.digests().equals(request.digests())
                 && other.durationNanos() == request.durationNanos();
+    }
+
+    private boolean changesDuration() {
+        return request.durationNanos() != 0
+                && nodeIds.stream()
+                        .anyMatch(id -> state.getNodeRecord(id).maintenanceDurationNanos() != request.durationNanos());
     }
 
     /** Fills {@link #nodeIds}, or returns why the request does not apply to this state. */
@@ -181,6 +188,9 @@ final class OperationStart {
             if (request.type() == OperationType.RETIRE || request.type() == OperationType.RESUME) {
                 draft.setRetiring(nodeId, request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED);
             }
+            if (request.type() == OperationType.ADD && draft.hasVersion3Rules()) {
+                draft.setRetiring(nodeId, false);
+            }
             NodeRecord record = draft.getNodeRecord(nodeId);
             if (request.type() != OperationType.MAINTENANCE) {
                 draft.putNodeRecord(nodeId, record.withFlags(false, false));
@@ -198,6 +208,7 @@ final class OperationStart {
             }
         }
         Replacement.supersedeSetsOf(draft, enteringIds);
+        Replacement.supersedeSetsAfterMaintenance(draft, nodeIds);
         return isNewDecision;
     }
 

@@ -8,6 +8,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +53,19 @@ final class Replacement {
             if (filter.intersectsSet(current)) {
                 supersedeSet(draft, partition, current.listNodeIds());
             }
+        }
+    }
+
+    /** A member without a substitute gets no writes during its maintenance, so it must sync once that has ended. */
+    static void supersedeSetsAfterMaintenance(Draft draft, Collection<Integer> nodeIds) {
+        if (draft.hasVersion3Rules()) {
+            supersedeSetsOf(
+                    draft,
+                    nodeIds.stream()
+                            .filter(id ->
+                                    draft.getBase().map().getNode(id).state().isMaintenance()
+                                            && !draft.getNode(id).state().isMaintenance())
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -161,6 +175,9 @@ final class Replacement {
 
     private static void applyMove(Draft draft, Move move) {
         int partition = move.partition();
+        if (move.kind() == Move.Kind.EVACUATE && draft.hasVersion3Rules()) {
+            permitRestore(draft, draft.getPartitionRecord(partition).homeIds().get(move.slot()));
+        }
         PartitionRecord record = changeHome(draft.getPartitionRecord(partition), move);
         List<Integer> memberIds = draft.getAssignment(partition).current().listNodeIds();
         int oldMemberId = memberIds.get(move.slot());
@@ -178,6 +195,24 @@ final class Replacement {
             deferredIds.add(move.nodeId());
         }
         draft.putAssignment(partition, Assignments.withDeferredNodeIds(assignment, deferredIds));
+    }
+
+    /** A cancelled add or resume concerns the slots that the node lacked then, not those that it loses afterwards. */
+    private static void permitRestore(Draft draft, int nodeId) {
+        NodeRecord nodeRecord = draft.getNodeRecord(nodeId);
+        if (nodeRecord.isRestoreCancelled()) {
+            draft.putNodeRecord(nodeId, nodeRecord.withEvacuationSinceCancel());
+            removeOrigins(draft, Set.of(nodeId));
+        }
+    }
+
+    static void removeOrigins(Draft draft, Set<Integer> nodeIds) {
+        for (int partition : draft.getBase().partitionIndex().streamIrregular().toArray()) {
+            PartitionRecord record = draft.getPartitionRecord(partition);
+            if (record.originIds().stream().anyMatch(nodeIds::contains)) {
+                draft.putPartitionRecord(partition, record.withoutOrigins(nodeIds));
+            }
+        }
     }
 
     private static PartitionRecord changeHome(PartitionRecord record, Move move) {

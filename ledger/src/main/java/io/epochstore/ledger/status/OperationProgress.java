@@ -87,7 +87,14 @@ public final class OperationProgress {
         if (operation.getType() == OperationType.RETIRE) {
             analysis.checkFormerHolders(pendingPartitions, nodeIds);
         }
-        return analysis.listBlockers();
+        List<Blocker> blockers = new ArrayList<>(analysis.listBlockers());
+        List<String> absentNames = map.listNames(listAbsentHomes());
+        if (blockers.isEmpty() && pendingPartitions.isEmpty() && deficitCount > 0 && !absentNames.isEmpty()) {
+            String message = "the partitions of %s move only once those nodes are up and out of maintenance"
+                    .formatted(absentNames);
+            blockers.add(Blocker.create(Blocker.Code.NODE_UNAVAILABLE, message, absentNames, List.of()));
+        }
+        return blockers;
     }
 
     /** Lists the waits that end by themselves, and so leave the operation running. */
@@ -135,9 +142,18 @@ public final class OperationProgress {
                 .toList();
     }
 
+    /** Lists the nodes in maintenance or {@code DOWN}. The balancer skips their partitions until they return or are replaced. */
+    private List<Integer> listAbsentHomes() {
+        return map.nodes().stream()
+                .filter(node -> state.canBeHome(node) && !node.isLive())
+                .map(NodeInfo::id)
+                .toList();
+    }
+
     /** Whether no partition is about to become movable, so that the remaining deficit is due to racks or space. */
     private boolean isBalanceFinal() {
         return !MassFailure.isPresent(map)
+                && listAbsentHomes().isEmpty()
                 && state.streamUnsettled().noneMatch(this::canSettle)
                 && !isGateAboutToOpen()
                 && map.nodes().stream()

@@ -30,7 +30,11 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the operator's views from one state and one observation. Runs off the loop. */
 public final class StatusReport {
@@ -137,12 +141,14 @@ public final class StatusReport {
                 node.state().name(),
                 node.health().name(),
                 node.incarnation(),
+                heartbeat == null || heartbeat.incarnation() != node.incarnation() ? null : heartbeat.bootId(),
                 version.release(),
                 version.minVersion(),
                 version.maxVersion(),
                 !accuserNames.isEmpty(),
                 accuserNames,
                 isSafeToStop,
+                node.isRetiring(),
                 !observed.hasDiskFault(),
                 observed.reachability().isReachable(),
                 node.isFull(),
@@ -183,6 +189,12 @@ public final class StatusReport {
         OperationState shownState =
                 progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state();
         List<Blocker> shownBlockers = progress != null && blockers.isEmpty() ? progress.listWaits() : blockers;
+        Blocker supersession = findSupersession(operation);
+        if (supersession != null) {
+            shownBlockers = Stream.concat(shownBlockers.stream(), Stream.of(supersession))
+                    .toList();
+            shownState = shownState == OperationState.DONE ? OperationState.CANCELLED : shownState;
+        }
         return new OperationStatus(
                 operation.id(),
                 request.type().getKey(),
@@ -201,6 +213,22 @@ public final class StatusReport {
                 bytesLeft,
                 bytesPerSecond,
                 bytesPerSecond == 0 ? null : Math.ceilDiv(bytesLeft, bytesPerSecond));
+    }
+
+    /** Returns null unless later operations have taken some, but not all, of the request's nodes. */
+    private @Nullable Blocker findSupersession(Operation operation) {
+        Set<String> takenNames = new TreeSet<>(operation.request().nodeNames());
+        if (operation.nodeIds().isEmpty() || operation.nodeIds().size() == takenNames.size()) {
+            return null;
+        }
+        takenNames.retainAll(map.nodes().stream().map(NodeInfo::name).collect(Collectors.toSet()));
+        operation.nodeIds().stream()
+                .map(map::findNode)
+                .filter(Objects::nonNull)
+                .map(NodeInfo::name)
+                .forEach(takenNames::remove);
+        String message = "a later operation took %s, so this one applies only to its other nodes".formatted(takenNames);
+        return Blocker.create(Blocker.Code.SUPERSEDED, message, takenNames, List.of());
     }
 
     private static OperationBlocker describeBlocker(Blocker blocker) {

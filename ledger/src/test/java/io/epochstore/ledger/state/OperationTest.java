@@ -8,6 +8,7 @@ import static io.epochstore.core.map.OperationType.RESUME;
 import static io.epochstore.core.map.OperationType.RETIRE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
@@ -300,5 +301,86 @@ class OperationTest {
         assertThat(fixture.getState().operations())
                 .hasSize(Draft.MAX_FINISHED_OPERATIONS)
                 .containsKey(drain.id());
+    }
+
+    @Test
+    void operationThatLostANodeToALaterOneIsNotDone() {
+        Operation drain = fixture.submitOperation(DRAIN, "node-1", "node-2");
+
+        fixture.runOperation(RESUME, "node-1");
+
+        assertThat(fixture.getNode("node-2").state()).isEqualTo(NodeState.DRAINED);
+        assertThat(fixture.describeOperation(drain).state()).isEqualTo(OperationState.CANCELLED);
+        assertThat(fixture.describeOperation(drain).blockers())
+                .singleElement()
+                .returns("SUPERSEDED", OperationBlocker::code)
+                .returns(List.of("node-1"), OperationBlocker::nodes);
+    }
+
+    @Test
+    void resumeOfAMemberWithoutSubstituteWaitsForItsSync() {
+        LedgerFixture threeNodes = LedgerFixture.createCluster(3, 3);
+        threeNodes.runOperation(MAINTENANCE, "node-1");
+
+        Operation resume = threeNodes.submitOperation(RESUME, "node-1");
+
+        assertThat(threeNodes.describeOperation(resume).partitionsLeft())
+                .isEqualTo(threeNodes.getMap().getPartitionCount());
+        threeNodes.runUntilIdle();
+        assertThat(threeNodes.describeOperation(resume).state()).isEqualTo(OperationState.DONE);
+    }
+
+    @Test
+    void lastMaintenanceDurationHoldsEvenIfAnActiveOperationHasIt() {
+        for (long durationNanos : List.of(3600L, 10L, 3600L)) {
+            fixture.submitRequest(new OperationRequest(
+                    MAINTENANCE, List.of("node-1"), List.of(), "alice", "", null, null, durationNanos));
+
+            assertThat(fixture.getState()
+                            .getNodeRecord(fixture.getNode("node-1").id())
+                            .maintenanceDurationNanos())
+                    .isEqualTo(durationNanos);
+        }
+    }
+
+    @Test
+    void addWaitsForThePartitionsOfNodesInMaintenance() {
+        LedgerFixture threeRacks = LedgerFixture.createCluster(6, 3);
+        String name = threeRacks.registerNodes(1, 3).getFirst();
+        threeRacks.runOperation(MAINTENANCE, "node-2", "node-5");
+
+        Operation add = threeRacks.submitOperation(ADD, name);
+        threeRacks.runUntilIdle();
+
+        assertThat(threeRacks.describeOperation(add).state()).isEqualTo(OperationState.BLOCKED);
+        threeRacks.runOperation(RESUME, "node-2", "node-5");
+        assertThat(threeRacks.describeOperation(add).state()).isEqualTo(OperationState.DONE);
+        assertThat(threeRacks.getLoad(name)).isGreaterThan(80);
+    }
+
+    @Test
+    void cancelledRetireMakesADrainedNodeActive() {
+        fixture.runOperation(DRAIN, "node-1");
+
+        fixture.applyCommand(new Command.CancelOperation(
+                0, fixture.submitOperation(RETIRE, "node-1").id(), "bob"));
+
+        assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.ACTIVE);
+    }
+
+    @Test
+    void nodeOfACancelledAddRegainsItsPartitionsAfterAFailure() {
+        fixture.partitionBytes = 2L << 30;
+        String name = fixture.registerNodes(1, 4).getFirst();
+        long operationId = fixture.submitOperation(ADD, name).id();
+        int expectedLoad = fixture.applyPlan().size();
+        fixture.applyCommand(new Command.CancelOperation(0, operationId, "bob"));
+
+        for (NodeHealth health : List.of(NodeHealth.UP, NodeHealth.DOWN, NodeHealth.FAILED, NodeHealth.UP)) {
+            fixture.setHealth(health, name);
+            fixture.runUntilIdle();
+        }
+
+        assertThat(fixture.getLoad(name)).isEqualTo(expectedLoad);
     }
 }

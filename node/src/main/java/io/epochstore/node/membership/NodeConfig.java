@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerSeeds RPC addresses of ledger members; the node learns the others from them
  * @param cacheBytes the heap that the cache of hot blobs may take
  * @param credentialStatus supplies null without TLS
+ * @param bootId of the node's machine, or null if that has none
  */
 public record NodeConfig(
         UUID clusterId,
@@ -22,7 +23,8 @@ public record NodeConfig(
         List<Endpoint> ledgerSeeds,
         long cacheBytes,
         ProcessVersion version,
-        Supplier<@Nullable CredentialStatus> credentialStatus) {
+        Supplier<@Nullable CredentialStatus> credentialStatus,
+        @Nullable UUID bootId) {
     private static final long MAX_CACHE_BYTES = 32 << 20;
 
     /** The caches of all nodes of a JVM take at most this part of its heap. */
@@ -34,7 +36,7 @@ public record NodeConfig(
 
     public NodeConfig(
             UUID clusterId, NodeProfile profile, List<Endpoint> ledgerSeeds, long cacheBytes, ProcessVersion version) {
-        this(clusterId, profile, ledgerSeeds, cacheBytes, version, () -> null);
+        this(clusterId, profile, ledgerSeeds, cacheBytes, version, () -> null, null);
     }
 
     /** Returns the cache size of each of the {@code jvmNodeCount} nodes that share a heap. */

@@ -2,6 +2,7 @@ package io.epochstore.node.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.process.BootId;
 import io.epochstore.core.process.ResourceStack;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
@@ -177,7 +178,8 @@ public final class NodeProcess implements AutoCloseable {
                         config.ledgerSeeds(),
                         cacheBytes,
                         ProcessVersion.CURRENT,
-                        () -> credentials == null ? null : credentials.getStatus()),
+                        () -> credentials == null ? null : credentials.getStatus(),
+                        BootId.CURRENT),
                 transport,
                 datagrams,
                 map -> {

@@ -1,6 +1,6 @@
 // The actions on the selected nodes. Each is previewed with a dry run, and takes effect only when it is confirmed.
 
-import { cancelOperation, createIdempotencyKey, previewOperation, submitOperation } from './api.js';
+import { cancelOperation, createIdempotencyKey, getDocument, previewOperation, submitOperation } from './api.js';
 import { createChangeButton } from './controls.js';
 import { openPrompt, showError, showResult, takeReason } from './dialog.js';
 import { addDataListener, createElement, renderInto } from './dom.js';
@@ -27,7 +27,10 @@ const ACTIONS = {
   },
   resume: {
     description: 'Ends a maintenance or a drain.',
-    isApplicable: (node) => node.state.endsWith('MAINTENANCE') || node.state.startsWith('DRAIN'),
+    // The selection of a whole rack means its nodes in maintenance, or else its drained nodes that are not retiring.
+    isApplicable: (node) => node.state.endsWith('MAINTENANCE')
+      || (node.state.startsWith('DRAIN') && selectedNodes.every(({ state }) => !state.endsWith('MAINTENANCE'))
+        && (!node.retiring || selectedNodes.every(({ retiring }) => retiring))),
   },
   retire: {
     description: 'Drains live nodes or repairs dead ones, and then removes them for good.',
@@ -95,11 +98,11 @@ async function promptForOperation(request, notes) {
     isIrreversible,
     hasReason: true,
     submit: async () => {
-      // No safety check limits a declared loss, so it must not exceed what the user has seen. An `expected_epoch` would
-      // fail throughout a repair, which makes several epochs a second.
-      if (type === 'declare_loss' && !isSubmitted) {
-        const preview = await previewOperation(request);
-        if (preview.affected_partitions > shownPreview.affected_partitions) {
+      // No safety check limits a declared loss or a resume, so it must not exceed what the user has seen. An
+      // `expected_epoch` would fail throughout a repair, which makes several epochs a second.
+      if ((type === 'declare_loss' || type === 'resume') && !isSubmitted) {
+        const preview = await fetchPreview(request);
+        if (type === 'resume' ? preview.warning !== shownPreview.warning : preview.affected_partitions > shownPreview.affected_partitions) {
           showPreview(preview, 'The cluster has changed; confirm again. ');
           return false;
         }
@@ -112,14 +115,25 @@ async function promptForOperation(request, notes) {
   });
   const showPreview = (preview, prefix = '') => {
     shownPreview = preview;
-    showResult(prompt, true, isIrreversible ? 'warning' : 'ok', prefix + describePreview(preview), preview.blockers);
+    showResult(prompt, true, isIrreversible || preview.warning ? 'warning' : 'ok',
+      prefix + describePreview(preview) + preview.warning, preview.blockers);
   };
   showResult(prompt, false, 'muted', 'Running the safety checks…');
   try {
-    showPreview(await previewOperation(request));
+    showPreview(await fetchPreview(request));
   } catch (error) {
     showError(prompt, error, false);
   }
+}
+
+/** Returns the dry run of `request`, with a `warning` that names the drains and retires which it would undo. */
+async function fetchPreview(request) {
+  const preview = await previewOperation(request);
+  const { nodes } = request.type === 'resume' ? await getDocument('/v1/nodes') : { nodes: [] };
+  const drainedNodes = nodes.filter(({ name, state }) => request.nodes.includes(name) && state.startsWith('DRAIN'));
+  const nodesByEffect = Object.groupBy(drainedNodes, ({ retiring }) => (retiring ? 'cancels the retire' : 'ends the drain'));
+  const sentences = Object.entries(nodesByEffect).map(([effect, group]) => ` It ${effect} of ${group.map(({ name }) => name).join(', ')}.`);
+  return { ...preview, warning: sentences.join('') };
 }
 
 function promptForCancellation(id, title) {

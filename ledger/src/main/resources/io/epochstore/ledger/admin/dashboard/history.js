@@ -3,7 +3,7 @@
 import { getDocument } from './api.js';
 import { createNameList } from './controls.js';
 import { addDataListener, createElement, getElement, renderInto } from './dom.js';
-import { formatConstant, formatInteger, formatTime } from './format.js';
+import { formatConstant, formatInteger, formatTime, UNKNOWN } from './format.js';
 
 const PAGE_SIZE = 500;
 
@@ -58,7 +58,7 @@ function renderEntries() {
   renderInto('history', createElement('table', {},
     createElement('thead', {}, createRow('th', ['Epoch', 'Time', 'Change', 'Nodes', 'By', 'Reason'])),
     createElement('tbody', {}, entries.map(createEntryRow))),
-  entries.length === 0 && createElement('p', { class: 'muted' }, 'This page has only data movement.'));
+  entries.length === 0 && createElement('p', { class: 'muted' }, pageEntries.length > 0 ? 'This page has only data movement.' : UNKNOWN));
 }
 
 function createEntryRow({ epoch, time, type, nodes, operator, reason }) {

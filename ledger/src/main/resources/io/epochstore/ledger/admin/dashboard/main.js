@@ -31,7 +31,7 @@ const EXPIRY_CHECK_INTERVAL_MILLIS = 250;
 
 /**
  * The polled documents. `render(body, isCurrent)` shows "Unknown" in place of the figures unless `isCurrent`. Polling adds
- * the latest `body`, its `expiryTime`, the `errorMessage` of a failed request, and `isCurrent`.
+ * the latest `body`, its `expiryTime`, the `errorMessage` of a failed request, `isAnswering` and `isCurrent`.
  */
 const clusterSource = { path: '/v1/cluster', render: renderCluster, getIntervalMillis: () => POLL_INTERVAL_MILLIS };
 const sources = [
@@ -88,8 +88,9 @@ function findProblem({ body, errorMessage, expiryTime }) {
 function renderSources(updatedSource = null) {
   for (const source of sources.filter(({ body }) => body)) {
     const isCurrent = !findProblem(clusterSource) && !findProblem(source);
-    if (source === updatedSource || isCurrent !== source.isCurrent) {
-      source.isCurrent = isCurrent;
+    const isAnswering = !source.errorMessage && Date.now() <= source.expiryTime;
+    if (source === updatedSource || isCurrent !== source.isCurrent || isAnswering !== source.isAnswering) {
+      Object.assign(source, { isCurrent, isAnswering });
       source.render(source.body, isCurrent);
     }
   }
@@ -97,7 +98,7 @@ function renderSources(updatedSource = null) {
 }
 
 function renderCluster(cluster, isCurrent) {
-  renderOverview(cluster, isCurrent);
+  renderOverview(cluster, isCurrent, clusterSource.isAnswering);
   addTrafficSample(isCurrent ? cluster.traffic : null);
   if (isCurrent) lastConfirmedTime = Date.now();
   refreshHistory(cluster.epoch);

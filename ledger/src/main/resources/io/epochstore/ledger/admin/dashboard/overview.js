@@ -12,6 +12,9 @@ const NEARLY_FULL_FRACTION = 0.85;
 /** These checks name the absent nodes that are expected to run. */
 const ABSENCE_CODES = new Set(['MASS_FAILURE', 'NODE_DOWN', 'NODE_FAILED']);
 
+/** A member observes these checks itself, also without a majority. */
+const MEMBER_CODE_PATTERN = /^(NO_LEADER|LEDGER_.*)$/;
+
 /** Indexed by the number of live copies. */
 const COPY_CLASSES = ['critical', 'critical', 'warning', 'ok'];
 const COPY_LABELS = ['No live copy', '1 live copy', '2 live copies', '3 live copies'];
@@ -25,7 +28,7 @@ const TOTALS = {
 };
 const UNKNOWN_TOTAL = { value: UNKNOWN, segments: [], details: [] };
 
-export function renderOverview(cluster, isCurrent) {
+export function renderOverview(cluster, isCurrent, isAnswering) {
   const healthLabel = isCurrent ? HEALTH_LABELS[cluster.health] : UNKNOWN;
   const healthClass = isCurrent ? cluster.health.toLowerCase() : 'critical';
   const createFigure = (label, value) => createElement('span', {}, `${label} `,
@@ -36,7 +39,7 @@ export function renderOverview(cluster, isCurrent) {
     createFigure('Epoch', cluster.epoch),
     createFigure('Cluster version', cluster.cluster_version),
     createElement('span', { class: 'muted', title: cluster.cluster_id }, `Cluster ${cluster.cluster_id.slice(0, 8)}`));
-  renderInto('checks', cluster.checks.map(createCheck));
+  renderInto('checks', cluster.checks.filter(({ code }) => isCurrent || (isAnswering && MEMBER_CODE_PATTERN.test(code))).map(createCheck));
   renderInto('totals', Object.entries(TOTALS).map(([title, describeTotal]) =>
     createTotal(title, isCurrent ? describeTotal(cluster) : UNKNOWN_TOTAL)));
 }

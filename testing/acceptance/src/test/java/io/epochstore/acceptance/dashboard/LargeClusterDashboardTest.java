@@ -171,4 +171,33 @@ class LargeClusterDashboardTest {
         browser.clickElement("#action-confirm");
         browser.waitForCount("dialog[open]", 0);
     }
+
+    @Test
+    void cancelsARetireOnlyAfterSayingSo() {
+        api.retireNode(170);
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.clickElement("[data-rack=rack-8]");
+        browser.clickElement("[data-action=resume]");
+        browser.waitForText("#action-dialog", "Dry run: accepted", "does not apply to them: node-170");
+
+        api.retireNode(171);
+        browser.clickElement("#action-confirm");
+
+        browser.waitForText("#action-result", "confirm again", "cancels the retire of node-171");
+        assertThat(api.listSubmissions()).isEmpty();
+    }
+
+    @Test
+    void showsNoChecksOrHistoryThatItCannotConfirm() {
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.waitForCount("#checks .check", 3);
+
+        api.restartMember();
+        browser.waitForText("#health", "Unknown");
+        assertThat(browser.evaluateExpression("document.querySelector('#checks').innerText"))
+                .isEqualTo("");
+
+        browser.evaluateExpression("location.reload() ?? true");
+        browser.waitForText("#history", "Unknown");
+    }
 }

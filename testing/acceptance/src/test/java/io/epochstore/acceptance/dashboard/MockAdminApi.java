@@ -51,16 +51,25 @@ final class MockAdminApi implements AutoCloseable {
     private final Router router = new Router();
     private final HttpServer server;
     private volatile boolean hasQuorum = true;
+    private volatile int retiringIndex = -1;
+    private volatile boolean isCaughtUp = true;
     private volatile int affectedPartitionCount = 48;
     private volatile CompletableFuture<Void> submissionGate = CompletableFuture.completedFuture(null);
 
     MockAdminApi() {
         Dashboard.addRoutes(router);
         addQuery("/v1/token", _ -> "{\"role\": \"admin\"}");
-        addQuery("/v1/cluster", _ -> formatCluster());
+        addQuery(
+                "/v1/cluster",
+                _ -> isCaughtUp
+                        ? formatCluster()
+                        : ((ObjectNode) Json.MAPPER.readTree(formatCluster()))
+                                .putNull("epoch")
+                                .put("stale", true)
+                                .toString());
         addQuery(
                 "/v1/nodes",
-                _ -> formatList("nodes", IntStream.range(0, NODE_COUNT).mapToObj(MockAdminApi::formatNode)));
+                _ -> formatList("nodes", IntStream.range(0, NODE_COUNT).mapToObj(this::formatNode)));
         addQuery("/v1/operations", _ -> formatList("operations", Stream.of(OPERATION)));
         addQuery(
                 "/v1/ledger/members",
@@ -85,6 +94,15 @@ final class MockAdminApi implements AutoCloseable {
 
     void setQuorum(boolean isAvailable) {
         hasQuorum = isAvailable;
+    }
+
+    void retireNode(int index) {
+        retiringIndex = index;
+    }
+
+    /** Answers as a member that has started without a majority. */
+    void restartMember() {
+        isCaughtUp = false;
     }
 
     /** Delays the responses to submissions until the returned future is completed. */
@@ -178,18 +196,20 @@ final class MockAdminApi implements AutoCloseable {
     }
 
     /** Rack 8 is in maintenance: node-160 enters it, node-161 and node-162 are stopped, and node-162 and node-163 are needed. */
-    private static String formatNode(int index) {
+    private String formatNode(int index) {
         int rackIndex = index / RACK_SIZE;
         String state = rackIndex != 8 ? "ACTIVE" : index == 160 ? "ENTERING_MAINTENANCE" : "MAINTENANCE";
+        state = index == retiringIndex ? "DRAINING" : state;
         boolean isSafeToStop = state.equals("MAINTENANCE") && index != 162 && index != 163;
         boolean isStopped = isDown(index) || index == 161 || index == 162;
         return """
                 {"name": "node-%1$d", "rack": "rack-%2$d", "host": "store-%1$d", "address": "store-%1$d:7411",
                  "state": "%3$s", "health": "%4$s", "suspected": false, "suspected_by": [], "safe_to_stop": %6$s,
-                 "version": "0.2.0", "reachable": true, "full": false, "lagging_partition_count": 0,
+                 "version": "0.2.0", "reachable": true, "full": false, "retiring": %7$s, "lagging_partition_count": 0,
                  "disk_healthy": true, "last_heartbeat_epoch": 5000, "heartbeat_age_millis": 200, "partition_count": 49,
                  "target_partition_count": 49, "backfill_partition_count": 0, "blob_count": 30000000,
-                 "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop);
+                 "damaged_blob_count": 0, "used_bytes": 6000000000000, "free_bytes": 2000000000000, "traffic": %5$s}""".formatted(
+                index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop, index == retiringIndex);
     }
 
     private static String formatHistory(HttpExchange exchange) {

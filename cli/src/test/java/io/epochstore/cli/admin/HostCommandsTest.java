@@ -1,0 +1,137 @@
+package io.epochstore.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The commands that stop a host, while its nodes and the ledger change. */
+class HostCommandsTest {
+    @AutoClose
+    private ScriptedAdminApi api;
+
+    private ObjectNode firstNode;
+    private Path runLog;
+
+    @BeforeEach
+    void startApi(@TempDir Path directory) throws IOException {
+        api = new ScriptedAdminApi(directory);
+        firstNode = api.putNode("node-1", 1, "ACTIVE");
+        runLog = directory.resolve("runs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void maintenanceWaitsForADrainingNodeOfTheHost(int hostNumber) {
+        ObjectNode node = api.putNode("node-2", hostNumber, "DRAINING").put("safe_to_stop", false);
+        assertThat(api.runNodeCommand("maintenance", "--host=host-" + hostNumber, "--timeout=100ms"))
+                .isEqualTo(5);
+        assertThat(api.runNodeCommand("maintenance", "--rack=rack-" + hostNumber, "--timeout=100ms"))
+                .isEqualTo(5);
+
+        node.put("safe_to_stop", true);
+        assertThat(api.runNodeCommand("maintenance", "--host=host-" + hostNumber))
+                .isZero();
+    }
+
+    @Test
+    void staleNodeListSelectsNoNodes() {
+        api.isStale = true;
+
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isEqualTo(4);
+        assertThat(api.runNodeCommand("add", "--all-pending")).isEqualTo(4);
+    }
+
+    @Test
+    void resumeOfAHostEndsADrainOnlyWithoutMaintenanceAndNeverARetire() {
+        api.setState("node-1", "MAINTENANCE");
+        api.putNode("node-2", 1, "DRAINED");
+        api.putNode("node-3", 1, "DRAINING").put("retiring", true);
+
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isZero();
+        assertThat(api.operations).containsExactly("resume node-1");
+        assertThat(api.runNodeCommand("resume", "--host=host-1", "--maintenance-only"))
+                .isZero();
+        assertThat(api.operations).hasSize(1);
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isZero();
+        assertThat(api.operations).containsExactly("resume node-1", "resume node-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"resume node-1", "maintenance node-2"})
+    void patchIncludesNodesThatBecomeActiveMeanwhile(String event) {
+        api.putNode("node-2", 2, "ACTIVE");
+        api.putNode("node-3", 2, "DRAINED");
+        runAtEvent(event, () -> {
+            api.setState("node-3", "ACTIVE");
+            api.putNode("node-4", 2, "ACTIVE");
+        });
+
+        assertThat(runPatch("--no-restart")).isZero();
+
+        assertThat(runLog).hasContent("node-1\nnode-2 node-3 node-4");
+        assertThat(api.operations)
+                .anyMatch(operation -> operation.matches("maintenance.* node-3 node-4"))
+                .endsWith("resume node-2 node-3 node-4");
+    }
+
+    @Test
+    void patchKeepsADrainThatStartedMeanwhile() {
+        runAtEvent("maintenance node-1", () -> api.setState("node-1", "DRAINING"));
+
+        assertThat(runPatch("--no-restart")).isZero();
+
+        assertThat(api.operations).containsExactly("maintenance node-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/cluster", "maintenance node-1"})
+    void patchDoesNotStopAMemberWhileAnotherIsDown(String event) {
+        runAtEvent(event, () -> api.secondMemberRole = "unreachable");
+
+        assertThat(runPatch("--restart-timeout=100ms")).isEqualTo(5);
+
+        assertThat(runLog).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void patchDistinguishesARestartFromTheReboot(boolean expectsReboot) {
+        firstNode.put("boot_id", UUID.randomUUID().toString());
+        AtomicInteger listCount = new AtomicInteger();
+        runAtEvent("/v1/nodes", () -> {
+            if (Files.exists(runLog)) {
+                firstNode.put("incarnation", 1);
+                if (listCount.incrementAndGet() >= 10) {
+                    firstNode.put("incarnation", 2).put("boot_id", new UUID(0, 2).toString());
+                }
+            }
+        });
+
+        assertThat(runPatch(expectsReboot ? "--reason=reboot" : "--no-reboot")).isZero();
+
+        assertThat(firstNode.get("incarnation").asInt()).isEqualTo(expectsReboot ? 2 : 1);
+    }
+
+    private void runAtEvent(String expectedEvent, Runnable action) {
+        api.eventListener = event -> {
+            if (event.equals(expectedEvent)) {
+                action.run();
+            }
+        };
+    }
+
+    private int runPatch(String option) {
+        return api.runNodeCommand("patch", option, "--timeout=30s", "--command=echo $EPOCHSTORE_NODES >>" + runLog);
+    }
+}
