@@ -14,24 +14,41 @@ final class ChangeDeduplication {
 
     private ChangeDeduplication() {}
 
-    /** Runs {@code execution} unless {@code key} has a result, and stores its outcome. */
-    static Transition executeOnce(LedgerState state, ChangeKey key, Supplier<Transition> execution) {
+    /** Applies {@code execution} of {@code command} unless {@code key} has a result, and stores its outcome. */
+    static Transition executeOnce(LedgerState state, ChangeKey key, Command command, Supplier<Transition> execution) {
         ChangeResult stored = state.findChangeResult(key);
-        if (stored != null) {
+        if (stored != null
+                && !(stored instanceof ChangeResult.Rejected rejected
+                        && rejected.message().isEmpty())) {
             return replayResult(state, stored);
         }
         Transition transition = isKeyReused(state, key) ? replayResult(state, createReuseRejection()) : execution.get();
         ChangeResult result = switch (transition.outcome()) {
-            case Outcome.Rejected(RejectionCode code, String message) -> new ChangeResult.Rejected(code, message);
+            case Outcome.Rejected rejection -> normalizeRejection(command, rejection);
             case Outcome.Decided(Operation operation) ->
                 new ChangeResult.Decided(operation.id(), operation.state() == OperationState.REFUSED);
             default -> new ChangeResult.Applied();
         };
+        if (stored != null) {
+            // The execution only supplies the message, if the cause still holds. Its state is discarded.
+            return stored.equals(result)
+                    ? Transition.createWithoutEpoch(state, transition.outcome())
+                    : replayResult(state, stored);
+        }
         return new Transition(
                 storeResult(transition.state(), key, result),
                 transition.outcome(),
                 transition.delta(),
                 transition.historyEntry());
+    }
+
+    /**
+     * Members of two releases must store the same result. They may word a message differently, and a setting that one
+     * rejects as unknown may need a newer cluster version in the other.
+     */
+    private static ChangeResult normalizeRejection(Command command, Outcome.Rejected rejection) {
+        return new ChangeResult.Rejected(
+                command instanceof Command.ChangeSettings ? RejectionCode.INVALID_STATE : rejection.code(), "");
     }
 
     /** The outcome is that of the result which the key has afterwards. */
@@ -63,7 +80,12 @@ final class ChangeDeduplication {
     private static Transition replayResult(LedgerState state, ChangeResult result) {
         Outcome outcome = switch (result) {
             case ChangeResult.Applied _, ChangeResult.Started _ -> Outcome.APPLIED;
-            case ChangeResult.Rejected(RejectionCode code, String message) -> new Outcome.Rejected(code, message);
+            case ChangeResult.Rejected(RejectionCode code, String message) ->
+                new Outcome.Rejected(
+                        code,
+                        message.isEmpty()
+                                ? "an earlier attempt with this idempotency key was rejected; use a new key to try again"
+                                : message);
             case ChangeResult.Decided(long operationId, boolean isRefused) -> {
                 Operation operation = state.operations().get(operationId);
                 yield operation != null

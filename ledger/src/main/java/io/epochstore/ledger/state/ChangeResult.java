@@ -8,7 +8,7 @@ public sealed interface ChangeResult {
     @Tag(1)
     record Applied() implements ChangeResult {}
 
-    /** The change never takes effect. */
+    /** The change never takes effect. {@code message} is empty unless a command has carried it. */
     @Tag(2)
     record Rejected(RejectionCode code, String message) implements ChangeResult {}
 

@@ -18,7 +18,7 @@ public final class StateMachine {
         ChangeKey key = state.map().hasVersion3Rules() ? ChangeKey.findKey(command) : null;
         return key == null
                 ? executeCommand(state, command)
-                : ChangeDeduplication.executeOnce(state, key, () -> executeCommand(state, command));
+                : ChangeDeduplication.executeOnce(state, key, command, () -> executeCommand(state, command));
     }
 
     private static Transition executeCommand(LedgerState state, Command command) {
