@@ -20,7 +20,7 @@ public final class Rotation {
     private final CertificateAuthority authority;
     private final SharedFiles sharedFiles;
 
-    /** Holds the gossip key that is accepted, but does not sign yet. */
+    /** Holds the gossip key that is accepted, but does not sign yet. Empty if a revoked machine had that key. */
     private final Path nextGossipKeyFile;
 
     public Rotation(CredentialsDirectory directory) {
@@ -44,7 +44,7 @@ public final class Rotation {
 
     public void addGossipKey() {
         List<String> keys = sharedFiles.listGossipKeys();
-        if (!Files.exists(nextGossipKeyFile)) {
+        if (!hasNextGossipKey()) {
             SharedFiles.writeLines(nextGossipKeyFile, Stream.of(CredentialsDirectory.generateSecret()));
         }
         sharedFiles.writeGossipKeys(Stream.concat(keys.stream(), SharedFiles.readLines(nextGossipKeyFile)));
@@ -54,6 +54,10 @@ public final class Rotation {
     public void activateGossipKey() {
         List<String> keys = sharedFiles.listGossipKeys();
         requireStep(keys.size() > 1, "there is no new gossip key", "rotate");
+        requireStep(
+                hasNextGossipKey() || !Files.exists(nextGossipKeyFile),
+                "a revoked machine has the new gossip key",
+                "rotate");
         sharedFiles.writeGossipKeys(Stream.concat(SharedFiles.readLines(nextGossipKeyFile), keys.stream()));
         directory.updateMachineDirectories();
         PrivateFiles.deleteTree(nextGossipKeyFile);
@@ -99,9 +103,17 @@ public final class Rotation {
 
     /** Revokes every certificate that the machines have had, and deletes their directories. */
     public void revokeMachines(List<String> names) {
-        sharedFiles.addRevocations(getMachines(names));
+        List<Machine> machines = getMachines(names);
+        if (hasNextGossipKey()) {
+            SharedFiles.writeLines(nextGossipKeyFile, Stream.empty());
+        }
+        sharedFiles.addRevocations(machines);
         directory.updateMachineDirectories();
         names.forEach(name -> PrivateFiles.deleteTree(directory.getMachineDirectory(name)));
+    }
+
+    private boolean hasNextGossipKey() {
+        return SharedFiles.readLines(nextGossipKeyFile).findAny().isPresent();
     }
 
     private void renewCertificate(Machine machine, Duration validity) {

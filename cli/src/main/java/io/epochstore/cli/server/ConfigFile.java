@@ -28,7 +28,7 @@ import picocli.CommandLine.ParameterException;
 final class ConfigFile {
     private static final Pattern HEADING = Pattern.compile("\\[\\h*([^]\\h]+)\\h*]\\h*(?:#.*)?");
     private static final Pattern ASSIGNMENT =
-            Pattern.compile("([\\w-]+)\\h*=\\h*(?:\"(.*)\"|'(.*)'|([^\"'#].*?))(?:\\h+#.*)?");
+            Pattern.compile("([\\w-]+)\\h*=\\h*(?:\"(.*?)\"|'(.*?)'|([^\"'#].*?))(?:\\h+#.*)?");
 
     private final Path file;
     private final Map<String, Entry> commonEntries = new LinkedHashMap<>();

@@ -39,8 +39,15 @@ public final class ServerCommand extends ProcessCommand {
     public Integer call() throws InterruptedException {
         HostResolver.configureJvmCache();
         List<NodeSettings> settings = config.loadSettings(NodeSettings::new);
-        Supplier<Map<String, Callable<Server>>> reloader = () -> createStarters(config.loadSettings(NodeSettings::new));
+        Supplier<Map<String, Callable<Server>>> reloader = () -> createStarters(reloadSettings());
         return runServers(settings, new Supervisor(createStarters(settings), config.file == null ? null : reloader));
+    }
+
+    /** A file that has only its common keys describes no node. An empty file remains an error. */
+    private List<NodeSettings> reloadSettings() {
+        return config.loadSettings(NodeSettings::new).stream()
+                .filter(node -> node.name != null || node.dataDirectory != null || node.clusterId == null)
+                .toList();
     }
 
     /** Checks the settings of all nodes, and returns what starts each. */
@@ -68,6 +75,7 @@ public final class ServerCommand extends ProcessCommand {
         NodeProcess process;
         try {
             ClassInitializer.initializeNodeClasses();
+            NodeProcess.checkDataDirectory(node.dataDirectory());
             marker.deleteFile();
             process = NodeProcess.start(node, jvmNodeCount);
         } catch (IOException | RuntimeException e) {

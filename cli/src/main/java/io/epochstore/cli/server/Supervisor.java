@@ -62,7 +62,8 @@ final class Supervisor {
         CompilerPriority.scheduleLowering();
         startersByName.keySet().forEach(this::startServer);
         Optional.ofNullable(reloader).ifPresent(source -> HangupSignal.setHandler(() -> reloadServers(source)));
-        while (!runsByName.isEmpty()) {
+        // After a reload that has removed every server, the next one adds them again.
+        while (!runsByName.isEmpty() || startersByName.isEmpty()) {
             TimeUnit.NANOSECONDS.timedWait(this, restartDueServers());
         }
         isShuttingDown = true;

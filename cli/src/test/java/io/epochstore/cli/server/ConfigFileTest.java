@@ -52,6 +52,15 @@ class ConfigFileTest {
         assertThat(node.isInsecureAllowed).isTrue();
     }
 
+    @Test
+    void commentWithQuotesIsNotPartOfAQuotedValue() throws IOException {
+        NodeSettings node = loadNodes("data-dir = \"/mnt/a\"  # disk \"slot 3\"\nrack = 'r1' # was 'r2'")
+                .getFirst();
+
+        assertThat(node.getDataDirectory()).isEqualTo(Path.of("/mnt/a"));
+        assertThat(node.rack).isEqualTo("r1");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             rak = r             | unknown key 'rak'

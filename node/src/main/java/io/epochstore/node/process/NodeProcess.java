@@ -26,6 +26,9 @@ import io.epochstore.store.StoreOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -91,6 +94,22 @@ public final class NodeProcess implements AutoCloseable {
                 throw new IOException(unchecked.getMessage(), unchecked);
             }
             throw e;
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code directory} is missing or empty, or has a node's store. */
+    public static void checkDataDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory) || Files.exists(directory.resolve(STORE_DIRECTORY))) {
+            return;
+        }
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            for (Path entry : entries) {
+                if (!entry.endsWith("lost+found")) {
+                    throw new IllegalArgumentException(
+                            "data-dir %s contains '%s', expected an empty directory or that of a node"
+                                    .formatted(directory, entry.getFileName()));
+                }
+            }
         }
     }
 

@@ -88,6 +88,32 @@ class SupervisionTest {
     }
 
     @Test
+    void reloadStopsAndStartsTheOnlyNode() throws IOException {
+        startServer(DISK_SECTION);
+        waitForRegistrations("disk", 1);
+
+        reloadServer("");
+        waitForLogLines("stopped name=disk", 1);
+        reloadServer(DISK_SECTION);
+
+        waitForRegistrations("disk", 2);
+    }
+
+    @Test
+    void directoryOfAnotherProgramIsRefusedUnchanged() throws IOException {
+        Path file = Files.createFile(
+                Files.createDirectories(diskDirectory.resolve("spool")).resolve("render.upload"));
+
+        startServer(DISK_SECTION);
+        Polling.waitUntil(
+                "an exit or a registration", TIMEOUT, () -> !server.isAlive() || countRegistrations("disk") > 0);
+
+        assertThat(file).exists();
+        assertThat(diskDirectory.resolve("store")).doesNotExist();
+        assertThat(server.exitValue()).isEqualTo(2);
+    }
+
+    @Test
     void nameConflictIsNotRestarted() throws IOException {
         String duplicateSection = "[node-1]\ndata-dir = disk\n";
         fixture.runCli("server", "--config", writeConfig(duplicateSection))

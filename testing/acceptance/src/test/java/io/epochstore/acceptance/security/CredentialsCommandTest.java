@@ -70,6 +70,23 @@ class CredentialsCommandTest {
     }
 
     @Test
+    void rotationAfterARevocationEndsWithAKeyThatTheMachineNeverHad() throws IOException {
+        runCommand("create").assertSuccess();
+        runCommand("issue", "--host=store-1.example.com").assertSuccess();
+        runCommand("rotate", "gossip-key").assertSuccess();
+        Path keyFile = directory.resolve("server").resolve(Credentials.DATAGRAM_KEY_FILE);
+        List<String> stolenKeys = Files.readAllLines(keyFile);
+
+        runCommand("revoke", "store-1.example.com").assertSuccess();
+        runCommand("activate", "gossip-key").assertFailure(1, "credentials rotate");
+        for (String step : List.of("rotate", "activate", "revoke-old")) {
+            runCommand(step, "gossip-key").assertSuccess();
+        }
+
+        assertThat(Files.readAllLines(keyFile)).hasSize(1).doesNotContainAnyElementsOf(stolenKeys);
+    }
+
+    @Test
     void convertsADirectoryOfVersion1() throws IOException {
         runCommand("create").assertSuccess();
         var secrets = new CredentialsDirectory(directory);
