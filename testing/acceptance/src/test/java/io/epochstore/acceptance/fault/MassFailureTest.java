@@ -3,6 +3,7 @@ package io.epochstore.acceptance.fault;
 import static io.epochstore.acceptance.fixture.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CopyAudit;
@@ -177,6 +178,7 @@ class MassFailureTest {
         CopyAudit.assertIntactCopies(cluster.observer(), cluster.load().listSavedBlobs());
         ledger.assertOneOrderedHistory(
                 survivors.stream().filter(name -> name.startsWith("ledger")).toList());
+        assumeTrue(disk.isPresent(), "only SIGKILL was tested, since a power loss " + LoopDisk.REQUIREMENTS);
     }
 
     private static ClusterOptions createOptions() {
