@@ -1,6 +1,7 @@
 package io.epochstore.node.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.process.BootId;
 import io.epochstore.core.process.ResourceStack;
@@ -97,7 +98,7 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} unless {@code directory} is missing or empty, or has a node's store. */
+    /** Throws {@link RefusedDirectoryException} unless {@code directory} is missing or empty, or has a node's store. */
     public static void checkDataDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory) || Files.exists(directory.resolve(STORE_DIRECTORY))) {
             return;
@@ -105,7 +106,7 @@ public final class NodeProcess implements AutoCloseable {
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
             for (Path entry : entries) {
                 if (!entry.endsWith("lost+found")) {
-                    throw new IllegalArgumentException(
+                    throw new RefusedDirectoryException(
                             "data-dir %s contains '%s', expected an empty directory or that of a node"
                                     .formatted(directory, entry.getFileName()));
                 }
