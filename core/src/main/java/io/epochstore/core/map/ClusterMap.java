@@ -9,6 +9,7 @@ import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,15 @@ public record ClusterMap(
     public int countLiveCopies(Assignment assignment) {
         return CopyRule.countCopies(
                 this, assignment, id -> getNode(id).isLive(), id -> !getNode(id).isFull());
+    }
+
+    /** Returns this epoch's map as it would be if the nodes that meet {@code condition} were {@code FAILED}. */
+    public ClusterMap withFailedNodes(Predicate<NodeInfo> condition) {
+        List<NodeInfo> newNodes = nodes.stream()
+                .map(node -> condition.test(node) ? node.withHealth(NodeHealth.FAILED) : node)
+                .toList();
+        return new ClusterMap(
+                clusterId, epoch, partitionBits, settings, newNodes, assignments, lostDigests, clusterVersion);
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

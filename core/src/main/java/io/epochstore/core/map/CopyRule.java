@@ -43,7 +43,9 @@ public final class CopyRule {
                 continue;
             }
             if (hasSyncedPast(assignment, set, nodeId)
-                    || (followsWritesOf(map, assignment, set, nodeId) && isUpToDate.test(nodeId))) {
+                    || (followsWritesOf(map, assignment, set, nodeId)
+                            && isUpToDate.test(nodeId)
+                            && canStoreMissedWrites(map, assignment, set, nodeId, isCounted))) {
                 holderCount++;
             } else if (canAcknowledge(set, nodeId) && !map.getNode(nodeId).hasRestartedSince(set)) {
                 partialHolderCount++;
@@ -88,13 +90,29 @@ public final class CopyRule {
         return !set.isCurrent() && assignment.getSyncedEpoch(nodeId) >= set.endEpoch();
     }
 
-    /** Whether the node was sent the writes of {@code set}, still has them, and pulls those that it missed (P7). */
+    /**
+     * Whether the node was sent the writes of {@code set}, still has them, and pulls those that it missed (P7). A current member
+     * without a cover can report no progress, so its lag alone tells whether it has pulled the other sets too.
+     */
     private static boolean followsWritesOf(ClusterMap map, Assignment assignment, ReplicaSet set, int nodeId) {
+        boolean isCurrentMember = assignment.current().contains(nodeId);
+        if (isCurrentMember && assignment.getSyncedEpoch(nodeId) == ReportRule.UNCOVERED_SYNCED_EPOCH) {
+            return holdsSettledBlobs(map, assignment, nodeId);
+        }
         NodeInfo node = map.getNode(nodeId);
         return canAcknowledge(set, nodeId)
                 && !node.hasLostDataOf(set)
-                && (assignment.isFullHolder(nodeId)
-                        || (assignment.current().contains(nodeId) && !node.hasRestartedSince(set)));
+                && (assignment.isFullHolder(nodeId) || (isCurrentMember && !node.hasRestartedSince(set)));
+    }
+
+    /** Whether a counted node stores the writes that the member has missed. One that has left while full has its substitute do so. */
+    private static boolean canStoreMissedWrites(
+            ClusterMap map, Assignment assignment, ReplicaSet set, int memberId, IntPredicate isCounted) {
+        if (!map.getNode(memberId).isFull() || assignment.current().contains(memberId)) {
+            return true;
+        }
+        int substituteId = assignment.current().getNodeId(set.listNodeIds().indexOf(memberId));
+        return map.hasVersion3Rules() && assignment.isDeferred(substituteId) && isCounted.test(substituteId);
     }
 
     private static boolean canAcknowledge(ReplicaSet set, int nodeId) {

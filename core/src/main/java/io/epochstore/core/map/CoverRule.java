@@ -18,7 +18,7 @@ public final class CoverRule {
         ALL_SURVIVING_MEMBERS,
         /** (c) One node that has synced past the end of the set. */
         SYNCED_NODE,
-        /** (d) Every member that is not lost and every former holder that is up, if all lost members are declared. */
+        /** (d) Every member that is not lost and every former holder that is not declared lost, if all lost members are declared. */
         DECLARED_LOSS
     }
 
@@ -95,9 +95,9 @@ public final class CoverRule {
         return count;
     }
 
-    /** A declaration gives up only the blobs that no running node can hand over. */
+    /** A declaration gives up only the copies of the nodes that it names. */
     private static boolean hasFormerHolders(ClusterMap map, Assignment assignment, IntPredicate group) {
         return assignment.formerHolderIds().stream()
-                .allMatch(id -> group.test(id) || map.getNode(id).health() != NodeHealth.UP);
+                .allMatch(id -> group.test(id) || map.getNode(id).isLossDeclared());
     }
 }

@@ -67,6 +67,8 @@ public sealed interface LedgerRequest extends Request {
             @Nullable CredentialStatus credentials,
             @Since(3) @Nullable UUID bootId)
             implements LedgerRequest {
+        public static final int MAX_UNAVAILABLE_DIGESTS = 64;
+
         /** Creates the heartbeat of a node without credentials. */
         public Heartbeat(
                 int nodeId,

@@ -3,12 +3,14 @@ package io.epochstore.core.message;
 import io.epochstore.core.Digest;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A request of one storage node to another (P7, P10). */
+/** A request that makes storage nodes compare or copy their blobs (P7, P8, P10). */
 public sealed interface SyncRequest extends Request {
     /**
      * Reads digest logs. The source answers with {@link Response.LogPages} once it is at {@code epoch} or later and the
@@ -50,5 +52,15 @@ public sealed interface SyncRequest extends Request {
             @Nullable Endpoint retiredEndpoint)
             implements SyncRequest {
         public static final int MAX_ENTRIES = 1024;
+    }
+
+    /**
+     * The ledger's leader asks a node to fetch the writes that it has missed as a member of these partitions' sets (P8). Answered by
+     * a {@link Response.Inventory} of those in which it has done so, at the latest after {@link #SYNC_TIMEOUT_NANOS}.
+     */
+    @Tag(24)
+    @Since(3)
+    record SyncPartitions(long epoch, List<Integer> partitions) implements SyncRequest {
+        public static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     }
 }

@@ -76,6 +76,18 @@ class CopyRuleTest {
                 .isFalse();
     }
 
+    @Test
+    void memberWithoutACoverHoldsTheSetsThatItMissedOnlyIfItIsUpToDate() {
+        ClusterMap restarted = createMap(createNode(1, 12, 1, NodeHealth.UP));
+        Assignment assignment = createAssignment(
+                5, Map.of(1, 1, 2, 12), createSet(12, 0, 1, 2, 3), createSet(5, 8, 1, 2, 5), createSet(8, 12, 4, 2, 5));
+
+        assertThat(CopyRule.countCopies(restarted, assignment, id -> id <= 3, _ -> true))
+                .isEqualTo(2);
+        assertThat(CopyRule.countCopies(restarted, assignment, id -> id <= 3, _ -> false))
+                .isEqualTo(1);
+    }
+
     private int countCopies(Assignment assignment, boolean isUpToDate, Integer... countedIds) {
         return CopyRule.countCopies(map, assignment, Set.of(countedIds)::contains, _ -> isUpToDate);
     }

@@ -75,7 +75,7 @@ class CoverRuleTest {
     }
 
     @Test
-    void declaredLossNeedsTheFormerHoldersThatAreUp() {
+    void declaredLossNeedsTheFormerHoldersThatAreNotDeclared() {
         Assignment withFormerHolder = extendAssignment(List.of(), List.of(6));
         ClusterMap map = createMap(createDeclaredNode(1), createDeclaredNode(2), createNode(6, 1, 1, NodeHealth.UP));
         ClusterMap mapWithoutHolder =
@@ -83,7 +83,9 @@ class CoverRuleTest {
 
         assertThat(findClause(map, withFormerHolder, 3)).isNull();
         assertThat(findClause(map, withFormerHolder, 3, 6)).isEqualTo(Clause.DECLARED_LOSS);
-        assertThat(findClause(mapWithoutHolder, withFormerHolder, 3)).isEqualTo(Clause.DECLARED_LOSS);
+        assertThat(findClause(mapWithoutHolder, withFormerHolder, 3)).isNull();
+        ClusterMap declaredMap = createMap(createDeclaredNode(1), createDeclaredNode(2), createDeclaredNode(6));
+        assertThat(findClause(declaredMap, withFormerHolder, 3)).isEqualTo(Clause.DECLARED_LOSS);
     }
 
     @Test

@@ -79,7 +79,7 @@ final class AdminService implements LedgerAdmin {
         confirmQuorum(
                 error,
                 callback,
-                () -> new AdmissionProbe(loop, ledger, heartbeats, request, decide).probeNodes(transport));
+                () -> new AdmissionProbe(loop, transport, ledger, heartbeats, request, decide).probeNodes());
     }
 
     private void previewOperation(Command command, Consumer<AdminResult<OperationStatus>> callback) {

@@ -7,6 +7,7 @@ import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
@@ -17,17 +18,20 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
-import io.epochstore.ledger.state.SafetyCheck;
+import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.StateMachine;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the evidence for one operator request (P8), by probing nodes after the request has arrived. */
 final class AdmissionProbe {
@@ -36,49 +40,66 @@ final class AdmissionProbe {
     /** At this interval, a request that the responders so far would admit stops waiting for the others. */
     private static final long EARLY_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** After this time no further node is asked to sync, although the map may keep changing. */
+    private static final long SYNC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The command for the evidence so far, and the partitions for which that lacks only a sync. */
+    private record Evaluation(Command command, boolean isAdmitted, List<Integer> partitionsToSync) {}
+
     private final EventLoop loop;
+    private final Transport transport;
     private final LocalLedger ledger;
     private final HeartbeatTable heartbeats;
     private final OperationRequest request;
     private final Consumer<Command> callback;
+    private final long startNanos;
     private final NavigableMap<Integer, Long> responders = new TreeMap<>();
+    private final Map<Integer, Set<Integer>> requestedPartitionsByNodeId = new TreeMap<>();
+    private final Map<Integer, Set<Integer>> syncedPartitionsByNodeId = new TreeMap<>();
     private int pendingCount;
-    private boolean isFinished;
+
+    /** Null while an evaluation runs, and once the probe has finished. */
+    private EventLoop.@Nullable Timer evaluationTimer;
 
     /** {@code callback} gets the request's command, with the evidence in it. */
     AdmissionProbe(
             EventLoop loop,
+            Transport transport,
             LocalLedger ledger,
             HeartbeatTable heartbeats,
             OperationRequest request,
             Consumer<Command> callback) {
         this.loop = loop;
+        this.transport = transport;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
         this.request = request;
         this.callback = callback;
+        this.startNanos = loop.readNanos();
     }
 
-    void probeNodes(Transport transport) {
-        List<NodeInfo> nodes = listProbedNodes();
-        pendingCount = nodes.size();
-        for (NodeInfo node : nodes) {
-            transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, new Request.Ping(), TIMEOUT_NANOS, response -> {
+    void probeNodes() {
+        for (NodeInfo node : listProbedNodes()) {
+            sendProbe(node, new Request.Ping(), TIMEOUT_NANOS, response -> {
                 if (response instanceof Response.Pong pong) {
                     responders.put(node.id(), pong.incarnation());
                 } else if (request.type() == OperationType.DECLARE_LOSS && isRunning(node, response)) {
                     responders.put(node.id(), node.incarnation());
                 }
-                if (--pendingCount == 0) {
-                    finishProbe(createCommand());
-                }
             });
         }
-        if (nodes.isEmpty()) {
-            finishProbe(createCommand());
-        } else if (request.type().isRemoval()) {
-            loop.schedule(EARLY_DECISION_NANOS, this::finishIfAdmitted);
-        }
+        scheduleEvaluation();
+    }
+
+    private void sendProbe(NodeInfo node, Request probe, long timeoutNanos, Consumer<Response> handler) {
+        pendingCount++;
+        transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, probe, timeoutNanos, response -> {
+            handler.accept(response);
+            if (--pendingCount == 0 && evaluationTimer != null) {
+                evaluationTimer.cancel();
+                evaluateEvidence();
+            }
+        });
     }
 
     /** Whether a node that did not answer the probe with a pong runs all the same, and so may still have its data. */
@@ -91,9 +112,10 @@ final class AdmissionProbe {
     /** A removal needs holders and targets anywhere in the cluster. A declared loss needs the named nodes to be silent. */
     private boolean needsProbe(NodeInfo node) {
         if (request.type().isRemoval()) {
-            // A node in maintenance is no live copy, but it can be part of the cover that a retire needs.
+            // A node in maintenance is no live copy, but it can be part of the cover that a drain or retire needs.
             boolean isCandidate = node.isLive()
-                    || (request.type() == OperationType.RETIRE && node.state().isMaintenance());
+                    || (request.type() != OperationType.MAINTENANCE
+                            && node.state().isMaintenance());
             return isCandidate && node.state() != NodeState.PENDING;
         }
         return request.type() == OperationType.DECLARE_LOSS
@@ -107,43 +129,99 @@ final class AdmissionProbe {
         if (request.type() != OperationType.MAINTENANCE) {
             return nodes.toList();
         }
-        Set<String> names = new HashSet<>(request.nodeNames());
-        Set<Integer> nodeIds = map.nodes().stream()
-                .filter(node -> names.contains(node.name()))
-                .map(NodeInfo::id)
-                .collect(Collectors.toSet());
         Set<Integer> peerIds = new HashSet<>();
-        for (int partition : SafetyCheck.listAffectedPartitions(ledger.getState(), nodeIds)) {
+        for (int partition : RemovalAdmission.forRequest(ledger.getState(), request, createEvidence())
+                .listPartitions()) {
             peerIds.addAll(map.getAssignment(partition).listAssignedNodeIds());
         }
         return nodes.filter(node -> peerIds.contains(node.id())).toList();
     }
 
-    private void finishIfAdmitted() {
-        if (isFinished) {
+    private void scheduleEvaluation() {
+        if (pendingCount == 0) {
+            evaluateEvidence();
+        } else {
+            evaluationTimer = loop.schedule(EARLY_DECISION_NANOS, this::evaluateEvidence);
+        }
+    }
+
+    private void evaluateEvidence() {
+        evaluationTimer = null;
+        boolean hasAllResponses = pendingCount == 0;
+        if (!request.type().isRemoval() && !hasAllResponses) {
+            scheduleEvaluation();
             return;
         }
         LedgerState state = ledger.getState();
-        Command command = createCommand();
-        loop.offload(() -> StateMachine.applyCommand(state, command).outcome(), outcome -> {
-            if (outcome instanceof Outcome.Decided(Operation operation)
-                    && operation.state() != OperationState.REFUSED) {
-                finishProbe(createCommand());
+        AdmissionEvidence evidence = createEvidence();
+        long timeMillis = loop.readWallClockMillis();
+        if (!request.type().isRemoval()) {
+            callback.accept(new Command.SubmitOperation(timeMillis, request, evidence));
+            return;
+        }
+        loop.offload(() -> evaluateRemoval(state, evidence, timeMillis), evaluation -> {
+            if (evaluation.isAdmitted() || (!requestSyncs(evaluation.partitionsToSync()) && hasAllResponses)) {
+                callback.accept(evaluation.command());
             } else {
-                loop.schedule(EARLY_DECISION_NANOS, this::finishIfAdmitted);
+                scheduleEvaluation();
             }
         });
     }
 
-    private void finishProbe(Command command) {
-        if (!isFinished) {
-            isFinished = true;
-            callback.accept(command);
+    private Evaluation evaluateRemoval(LedgerState state, AdmissionEvidence evidence, long timeMillis) {
+        RemovalAdmission admission = RemovalAdmission.forRequest(state, request, evidence);
+        Command command = new Command.SubmitOperation(timeMillis, request, admission.adaptEvidenceToVersion());
+        boolean isAdmitted =
+                StateMachine.applyCommand(state, command).outcome() instanceof Outcome.Decided(Operation operation)
+                        && operation.state() != OperationState.REFUSED;
+        return new Evaluation(command, isAdmitted, isAdmitted ? List.of() : admission.listPartitionsToSync());
+    }
+
+    /** Asks the responders of {@code partitions} that were not asked yet to sync them, and returns whether there are any. */
+    private boolean requestSyncs(List<Integer> partitions) {
+        if (loop.readNanos() - startNanos > SYNC_WINDOW_NANOS && !requestedPartitionsByNodeId.isEmpty()) {
+            return false;
+        }
+        ClusterMap map = ledger.getMap();
+        Map<Integer, List<Integer>> partitionsByNodeId = new TreeMap<>();
+        for (int partition : partitions) {
+            for (int nodeId : map.getAssignment(partition).listAssignedNodeIds()) {
+                if (responders.containsKey(nodeId)
+                        && requestedPartitionsByNodeId
+                                .computeIfAbsent(nodeId, _ -> new HashSet<>())
+                                .add(partition)) {
+                    partitionsByNodeId
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(partition);
+                }
+            }
+        }
+        partitionsByNodeId.forEach((nodeId, nodePartitions) -> sendProbe(
+                map.getNode(nodeId),
+                new SyncRequest.SyncPartitions(map.epoch(), nodePartitions),
+                SyncRequest.SyncPartitions.SYNC_TIMEOUT_NANOS + TIMEOUT_NANOS,
+                response -> recordSync(nodeId, response)));
+        return !partitionsByNodeId.isEmpty();
+    }
+
+    /** If a later incarnation than the pong's has answered, the state machine does not count the node at all. */
+    private void recordSync(int nodeId, Response response) {
+        if (response instanceof Response.Inventory inventory) {
+            syncedPartitionsByNodeId
+                    .computeIfAbsent(nodeId, _ -> new TreeSet<>())
+                    .addAll(inventory.partitions().stream()
+                            .filter(requestedPartitionsByNodeId.getOrDefault(nodeId, Set.of())::contains)
+                            .toList());
         }
     }
 
-    private Command createCommand() {
-        AdmissionEvidence evidence = heartbeats.observeCluster().createEvidence(request, responders);
-        return new Command.SubmitOperation(loop.readWallClockMillis(), request, evidence);
+    private AdmissionEvidence createEvidence() {
+        AdmissionEvidence evidence = heartbeats.observeCluster().createEvidence(ledger.getState(), request, responders);
+        NavigableMap<Integer, List<Integer>> syncedPartitions = new TreeMap<>();
+        syncedPartitionsByNodeId.forEach((nodeId, partitions) -> syncedPartitions.put(nodeId, List.copyOf(partitions)));
+        return ledger.getMap().hasVersion3Rules()
+                ? evidence.withSync(
+                        new AdmissionEvidence.SyncResult(ledger.getMap().epoch(), syncedPartitions))
+                : evidence;
     }
 }

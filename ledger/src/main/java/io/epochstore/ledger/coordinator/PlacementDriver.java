@@ -14,10 +14,12 @@ import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.status.OperationProgress;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
@@ -35,6 +37,7 @@ final class PlacementDriver {
     private final LossFence lossFence;
     private boolean isWaitingForGate;
     private BitSet evidence = new BitSet();
+    private List<Set<Integer>> deficientPartitions = List.of();
 
     PlacementDriver(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
@@ -48,19 +51,25 @@ final class PlacementDriver {
         trigger.requestRun();
     }
 
-    /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a retire. */
+    /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a removal. */
     void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
         BitSet newEvidence = new BitSet();
+        List<Set<Integer>> newDeficientPartitions = new ArrayList<>();
         observations.forEach((nodeId, observed) -> {
+            newDeficientPartitions.add(observed.contents().damagedPartitions());
+            newDeficientPartitions.add(observed.contents().laggingPartitions());
             newEvidence.set(3 * nodeId, observed.isResponsive());
             newEvidence.set(3 * nodeId + 1, observed.isSilent());
             newEvidence.set(
                     3 * nodeId + 2, ledger.getMap().getNode(nodeId).isRetiring() && observed.hasConfirmedHoldings(0));
         });
-        if (isWaitingForGate || !newEvidence.equals(evidence)) {
+        boolean mayCompleteRemoval = !newDeficientPartitions.equals(deficientPartitions)
+                && !ledger.getState().listActiveOperations().isEmpty();
+        if (isWaitingForGate || mayCompleteRemoval || !newEvidence.equals(evidence)) {
             requestPlan();
         }
         evidence = newEvidence;
+        deficientPartitions = newDeficientPartitions;
     }
 
     private boolean startPlan(Runnable onFinished) {

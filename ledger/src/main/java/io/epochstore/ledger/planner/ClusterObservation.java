@@ -2,9 +2,12 @@ package io.epochstore.ledger.planner;
 
 import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.OperationType;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.CopyRule;
+import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -59,21 +62,50 @@ public record ClusterObservation(
         return digests;
     }
 
+    /** Words {@code digestCount} of the unavailable digests, which is a lower bound once a node's list is full. */
+    public String describeUnavailableBlobs(int digestCount) {
+        boolean isTruncated = nodes.values().stream()
+                .anyMatch(node -> node.listUnavailableDigests().size() >= Heartbeat.MAX_UNAVAILABLE_DIGESTS);
+        return (isTruncated ? "at least " : "") + digestCount + " blobs have no reachable intact copy";
+    }
+
     /** Returns the evidence for P8, given the incarnation of each node that has answered a probe. */
-    public AdmissionEvidence createEvidence(OperationRequest request, Map<Integer, Long> responders) {
+    public AdmissionEvidence createEvidence(
+            LedgerState state, OperationRequest request, Map<Integer, Long> responders) {
         NavigableMap<Integer, AdmissionEvidence.Space> spaceByNodeId = new TreeMap<>();
         NavigableMap<Integer, List<Integer>> deficientPartitions = new TreeMap<>();
+        Map<Integer, Long> incomingBytesByNodeId = sumIncomingBytes(state);
         nodes.forEach((nodeId, node) -> {
             NodeStatistics statistics = node.getStatistics();
-            spaceByNodeId.put(nodeId, new AdmissionEvidence.Space(statistics.usedBytes(), statistics.freeBytes()));
-            if (request.type() == OperationType.MAINTENANCE && responders.containsKey(nodeId)) {
+            long incomingBytes = incomingBytesByNodeId.getOrDefault(nodeId, 0L);
+            spaceByNodeId.put(
+                    nodeId,
+                    new AdmissionEvidence.Space(
+                            statistics.usedBytes() + incomingBytes,
+                            Math.max(0, statistics.freeBytes() - incomingBytes)));
+            if (request.type().isRemoval() && responders.containsKey(nodeId)) {
                 deficientPartitions.put(nodeId, node.contents().listDeficientPartitions());
             }
         });
         List<Digest> digests = request.digests().stream()
                 .filter(collectUnavailableDigests()::contains)
                 .toList();
-        return new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions);
+        return new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions, null);
+    }
+
+    /** Returns, by node ID, the bytes that current members are ordered to copy and have not reported yet. */
+    private Map<Integer, Long> sumIncomingBytes(LedgerState state) {
+        Map<Integer, Long> bytesByNodeId = new TreeMap<>();
+        state.partitionIndex().streamIrregular().forEach(partition -> {
+            Assignment assignment = state.map().getAssignment(partition);
+            for (int memberId : assignment.current().listNodeIds()) {
+                if (!assignment.isDeferred(memberId) && !CopyRule.holdsEndedSets(state.map(), assignment, memberId)) {
+                    long heldBytes = getNode(memberId).contents().latestUsage().getByteCount(partition);
+                    bytesByNodeId.merge(memberId, Math.max(0, partitionBytes[partition] - heldBytes), Long::sum);
+                }
+            }
+        });
+        return bytesByNodeId;
     }
 
     public Traffic sumTraffic() {

@@ -3,9 +3,13 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.Digest;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the leader observed after an operator's request arrived (P8).
@@ -14,27 +18,57 @@ import java.util.NavigableMap;
  * @param spaceByNodeId from the latest heartbeats
  * @param unavailableDigests those of the request's digests that a node has failed to fetch from any holder
  * @param deficientPartitions by node ID, the partitions in which the node is known to have damaged copies or to lack blobs
+ * @param sync null if no node was asked to sync, which takes all to be up to date
  */
 public record AdmissionEvidence(
         NavigableMap<Integer, Long> responders,
         NavigableMap<Integer, Space> spaceByNodeId,
         List<Digest> unavailableDigests,
-        @Since(2) NavigableMap<Integer, List<Integer>> deficientPartitions) {
+        @Since(2) NavigableMap<Integer, List<Integer>> deficientPartitions,
+        @Since(3) @Nullable SyncResult sync) {
 
     /** Creates the evidence of a cluster without deficient partitions. */
     public AdmissionEvidence(
             NavigableMap<Integer, Long> responders,
             NavigableMap<Integer, Space> spaceByNodeId,
             List<Digest> unavailableDigests) {
-        this(responders, spaceByNodeId, unavailableDigests, Collections.emptyNavigableMap());
+        this(responders, spaceByNodeId, unavailableDigests, Collections.emptyNavigableMap(), null);
     }
 
     /** The content that a node stores, and the content that it can still accept. */
     public record Space(long usedBytes, long freeBytes) {}
 
+    /**
+     * The nodes that have fetched, since the request arrived, every write that they had missed.
+     *
+     * @param epoch that of the map by which the leader last chose the nodes to ask
+     * @param partitionsByNodeId each in ascending order
+     */
+    public record SyncResult(long epoch, NavigableMap<Integer, List<Integer>> partitionsByNodeId) {}
+
     /** Whether the node answered the probe and has not registered again since. */
     public boolean hasResponded(NodeInfo node) {
         return responders.getOrDefault(node.id(), 0L) == node.incarnation();
+    }
+
+    public AdmissionEvidence withSync(SyncResult newSync) {
+        return new AdmissionEvidence(responders, spaceByNodeId, unavailableDigests, deficientPartitions, newSync);
+    }
+
+    AdmissionEvidence withoutResponders(Predicate<Integer> isOmitted) {
+        NavigableMap<Integer, Long> remaining = new TreeMap<>(responders);
+        remaining.keySet().removeIf(isOmitted);
+        return new AdmissionEvidence(remaining, spaceByNodeId, unavailableDigests, deficientPartitions, sync);
+    }
+
+    boolean isUpToDate(int nodeId, int partition) {
+        return sync == null
+                || Collections.binarySearch(sync.partitionsByNodeId().getOrDefault(nodeId, List.of()), partition) >= 0;
+    }
+
+    /** Whether {@code set} needs proof. One that began after the leader's last look has no write from before the request. */
+    boolean isProbed(ReplicaSet set) {
+        return sync != null && set.startEpoch() <= sync.epoch();
     }
 
     Space getSpace(int nodeId) {

@@ -25,10 +25,7 @@ final class OperationEnd {
         boolean isComplete = switch (operation.getType()) {
             case ADD, RESUME -> true;
             case DECLARE_LOSS -> !operation.isAwaitingFence();
-            case MAINTENANCE ->
-                SafetyCheck.listSafeToStop(state, HolderFilter.ALL).containsAll(nodeIds);
-            case RETIRE -> SafetyCheck.canRetire(state, nodeIds);
-            case DRAIN -> SafetyCheck.listAffectedPartitions(state, nodeIds).isEmpty();
+            case MAINTENANCE, RETIRE, DRAIN -> SafetyCheck.permitsCompletion(state, operation.getType(), nodeIds);
         };
         if (!isComplete) {
             return draft.discard();

@@ -2,19 +2,24 @@ package io.epochstore.ledger.state;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** P8: decides whether a drain, maintenance or retire is accepted. */
-final class RemovalAdmission {
+public final class RemovalAdmission {
     private static final int MAX_BLOCKERS = 8;
 
     private final LedgerState state;
@@ -22,8 +27,19 @@ final class RemovalAdmission {
     private final OperationType type;
     private final Set<Integer> nodeIds;
     private final AdmissionEvidence evidence;
+    private final CopyCounting counting;
 
     RemovalAdmission(LedgerState state, OperationType type, Set<Integer> nodeIds, AdmissionEvidence evidence) {
+        this(state, type, nodeIds, evidence, CopyCounting.forCommands(state.map()));
+    }
+
+    private RemovalAdmission(
+            LedgerState state,
+            OperationType type,
+            Set<Integer> nodeIds,
+            AdmissionEvidence evidence,
+            CopyCounting counting) {
+        this.counting = counting;
         this.state = state;
         this.map = state.map();
         this.type = type;
@@ -31,22 +47,93 @@ final class RemovalAdmission {
         this.evidence = evidence;
     }
 
-    /** Returns what makes the request unsafe; empty if it is admitted. */
-    List<Blocker> findBlockers() {
+    /** Creates the check of {@code request} for the leader. Ignores unknown node names, which the state machine rejects. */
+    public static RemovalAdmission forRequest(LedgerState state, OperationRequest request, AdmissionEvidence evidence) {
+        Set<String> names = new HashSet<>(request.nodeNames());
+        Set<Integer> nodeIds = state.map().nodes().stream()
+                .filter(node -> names.contains(node.name()))
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        return new RemovalAdmission(state, request.type(), nodeIds, evidence, CopyCounting.BY_SET);
+    }
+
+    /** Returns the partitions whose copies the request concerns. */
+    public List<Integer> listPartitions() {
         NodeFilter filter = new NodeFilter(nodeIds);
         // A drained node keeps its copies and serves them, so a drain does not concern the partitions that it has left.
-        List<Integer> partitions = SafetyCheck.listPartitions(
+        return SafetyCheck.listPartitions(
                 state,
                 filter,
                 partition -> filter.isAssignedTo(state, partition)
                         || (type != OperationType.DRAIN && hasFormerHolder(partition)));
-        List<Blocker> blockers = new ArrayList<>(findCopyBlockers(map, partitions, this::isCounted));
+    }
+
+    /** Returns the partitions whose members must yet show that they are up to date; none if the request is unsafe even then. */
+    public List<Integer> listPartitionsToSync() {
+        List<Integer> partitions = listPartitions();
+        return findBlockersIfUpToDate(partitions).isEmpty() ? listUnprovenPartitions(partitions) : List.of();
+    }
+
+    /**
+     * Returns evidence with which the state machine refuses what {@link CopyRule} refuses. Version 2 counts every full holder that
+     * has responded, so its evidence omits the responses of those that it would count wrongly.
+     */
+    public AdmissionEvidence adaptEvidenceToVersion() {
+        if (map.hasVersion3Rules() || !type.isRemoval()) {
+            return evidence;
+        }
+        List<Blocker> blockers = findCopyBlockers(map, listPartitions(), this::isCounted, counting);
+        return evidence.withoutResponders(id -> {
+            NodeInfo node = map.findNode(id);
+            return node != null
+                    && blockers.stream().anyMatch(blocker -> blocker.nodes().contains(node.name()));
+        });
+    }
+
+    /** Returns what makes the request unsafe; empty if it is admitted. */
+    List<Blocker> findBlockers() {
+        List<Integer> partitions = listPartitions();
+        List<Blocker> blockers = findBlockersIfUpToDate(partitions);
+        if (!blockers.isEmpty()) {
+            return blockers;
+        }
+        return createCopyBlockers(
+                map,
+                listUnprovenPartitions(partitions),
+                (id, partition) -> isCounted(id, partition) && evidence.isUpToDate(id, partition));
+    }
+
+    private List<Blocker> findBlockersIfUpToDate(List<Integer> partitions) {
+        List<Blocker> blockers = new ArrayList<>(findCopyBlockers(map, partitions, this::isCounted, counting));
         if (type != OperationType.MAINTENANCE) {
             findCoverBlocker(partitions.stream().filter(this::needsCoverCheck).toList())
                     .ifPresent(blockers::add);
             new CapacityCheck(state, nodeIds, evidence).findBlocker().ifPresent(blockers::add);
         }
         return List.copyOf(blockers);
+    }
+
+    private List<Integer> listUnprovenPartitions(List<Integer> partitions) {
+        return partitions.stream().filter(this::isUnproven).toList();
+    }
+
+    /** Whether the writes of a set may have too few copies, because members have not shown that they are up to date. */
+    private boolean isUnproven(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        List<ReplicaSet> sets = Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+                .filter(evidence::isProbed)
+                .toList();
+        boolean mayHoldWrites = hasFormerHolder(partition)
+                || sets.stream().anyMatch(set -> set.listNodeIds().stream().anyMatch(nodeIds::contains));
+        return mayHoldWrites
+                && sets.stream()
+                        .anyMatch(set -> CopyRule.countCopiesOfWrites(
+                                        map,
+                                        assignment,
+                                        set,
+                                        id -> isCounted(id, partition),
+                                        id -> evidence.isUpToDate(id, partition))
+                                < SafetyCheck.MIN_LIVE_COPIES);
     }
 
     private boolean hasFormerHolder(int partition) {
@@ -59,14 +146,25 @@ final class RemovalAdmission {
         NodeInfo node = map.getNode(nodeId);
         return node.isLive()
                 && evidence.hasResponded(node)
-                && !(type == OperationType.MAINTENANCE
-                        && (nodeIds.contains(nodeId) || evidence.isDeficient(nodeId, partition)));
+                && !(type == OperationType.MAINTENANCE && nodeIds.contains(nodeId))
+                && !(evidence.isDeficient(nodeId, partition) && needsSoundHolders(partition));
+    }
+
+    /** Damage and lag of other nodes do not matter only if each named holder hands its blobs over. */
+    private boolean needsSoundHolders(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        return type == OperationType.MAINTENANCE
+                || (counting == CopyCounting.BY_SET
+                        && Stream.concat(
+                                        assignment.listAssignedNodeIds().stream(),
+                                        assignment.formerHolderIds().stream())
+                                .anyMatch(id -> nodeIds.contains(id) && isSilent(id)));
     }
 
     /** A partition with too few copies is already a blocker. Its cover matters only if the request names a silent node. */
     private boolean needsCoverCheck(int partition) {
         Assignment assignment = map.getAssignment(partition);
-        return SafetyCheck.countHolders(assignment, id -> isCounted(id, partition)) >= SafetyCheck.MIN_LIVE_COPIES
+        return counting.hasEnoughCopies(map, assignment, id -> isCounted(id, partition))
                 || assignment.listAssignedNodeIds().stream().anyMatch(id -> nodeIds.contains(id) && isSilent(id));
     }
 
@@ -104,21 +202,31 @@ final class RemovalAdmission {
                 .toList();
     }
 
-    /** Groups the partitions that have too few holders by the nodes that do not count, largest group first. */
-    static List<Blocker> findCopyBlockers(ClusterMap map, List<Integer> partitions, HolderFilter filter) {
+    static List<Blocker> findCopyBlockers(
+            ClusterMap map, List<Integer> partitions, HolderFilter filter, CopyCounting counting) {
+        List<Integer> unsafePartitions = partitions.stream()
+                .filter(partition -> !counting.hasEnoughCopies(
+                        map, map.getAssignment(partition), id -> filter.isCounted(id, partition)))
+                .toList();
+        return createCopyBlockers(
+                map,
+                unsafePartitions,
+                (id, partition) -> filter.isCounted(id, partition)
+                        && counting.holdsAllSets(map, map.getAssignment(partition), id));
+    }
+
+    /** Groups {@code unsafePartitions} by the nodes that {@code filter} does not count, largest group first. */
+    private static List<Blocker> createCopyBlockers(
+            ClusterMap map, List<Integer> unsafePartitions, HolderFilter filter) {
         Map<List<String>, List<Integer>> partitionsByCause = new LinkedHashMap<>();
-        for (int partition : partitions) {
+        for (int partition : unsafePartitions) {
             Assignment assignment = map.getAssignment(partition);
-            IntPredicate isCounted = id -> filter.isCounted(id, partition);
-            if (SafetyCheck.countHolders(assignment, isCounted) < SafetyCheck.MIN_LIVE_COPIES) {
-                List<String> names = assignment.listAssignedNodeIds().stream()
-                        .filter(id -> !assignment.isDeferred(id))
-                        .filter(id -> !(assignment.isFullHolder(id) && isCounted.test(id)))
-                        .map(id -> map.getNode(id).name())
-                        .sorted()
-                        .toList();
-                partitionsByCause.computeIfAbsent(names, _ -> new ArrayList<>()).add(partition);
-            }
+            List<String> names = assignment.listAssignedNodeIds().stream()
+                    .filter(id -> !assignment.isDeferred(id) && !filter.isCounted(id, partition))
+                    .map(id -> map.getNode(id).name())
+                    .sorted()
+                    .toList();
+            partitionsByCause.computeIfAbsent(names, _ -> new ArrayList<>()).add(partition);
         }
         return partitionsByCause.entrySet().stream()
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))

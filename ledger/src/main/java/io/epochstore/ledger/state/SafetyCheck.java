@@ -3,11 +3,10 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
-import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
-import io.epochstore.core.map.SyncedEpoch;
+import io.epochstore.core.map.OperationType;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
@@ -38,28 +37,19 @@ public final class SafetyCheck {
 
     /** Returns the partitions with a set of {@code nodeIds} that {@code group} would not cover if those outside it had failed. */
     static List<Integer> listUncoveredPartitions(LedgerState state, Collection<Integer> nodeIds, IntPredicate group) {
-        List<NodeInfo> failedNodes = nodeIds.stream()
-                .filter(id -> !group.test(id))
-                .map(id -> state.map().getNode(id).withHealth(NodeHealth.FAILED))
-                .toList();
-        ClusterMap map = new MapDelta(state.getEpoch() + 1, failedNodes, List.of(), List.of(), null, null, 0)
-                .applyTo(state.map());
         NodeFilter filter = new NodeFilter(nodeIds);
+        ClusterMap map = state.map().withFailedNodes(node -> filter.containsNode(node.id()) && !group.test(node.id()));
         return listPartitions(state, filter, partition -> {
             Assignment assignment = map.getAssignment(partition);
+            // In version 2, a declared loss extends to the former holders that are not up.
+            IntPredicate coverGroup = id -> group.test(id)
+                    || (!map.hasVersion3Rules()
+                            && !assignment.isAssignedTo(id)
+                            && map.getNode(id).health() != NodeHealth.UP);
             return Stream.concat(Stream.of(assignment.current()), assignment.previous().stream())
-                    .anyMatch(set ->
-                            filter.intersectsSet(set) && CoverRule.findClause(map, assignment, set, group) == null);
+                    .anyMatch(set -> filter.intersectsSet(set)
+                            && CoverRule.findClause(map, assignment, set, coverGroup) == null);
         });
-    }
-
-    /** Counts the partition's full holders that {@code isCounted} accepts. */
-    public static int countHolders(Assignment assignment, IntPredicate isCounted) {
-        int count = 0;
-        for (SyncedEpoch entry : assignment.syncedEpochs()) {
-            count += isCounted.test(entry.nodeId()) ? 1 : 0;
-        }
-        return count;
     }
 
     /**
@@ -68,6 +58,11 @@ public final class SafetyCheck {
      * @param filter lets the caller exclude peers by their heartbeats
      */
     public static boolean permitsStop(ClusterMap map, int partition, int nodeId, HolderFilter filter) {
+        return permitsStop(map, partition, nodeId, filter, CopyCounting.BY_SET);
+    }
+
+    private static boolean permitsStop(
+            ClusterMap map, int partition, int nodeId, HolderFilter filter, CopyCounting counting) {
         Assignment assignment = map.getAssignment(partition);
         NodeInfo node = map.getNode(nodeId);
         IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
@@ -76,7 +71,7 @@ public final class SafetyCheck {
         }
         return !assignment.formerHolderIds().contains(nodeId)
                 || node.isLossDeclared()
-                || countHolders(assignment, isCounted) >= MIN_LIVE_COPIES;
+                || counting.permitsFormerHolderStop(map, assignment, isCounted);
     }
 
     /**
@@ -96,6 +91,11 @@ public final class SafetyCheck {
 
     /** Whether the partition permits the node to become {@code RETIRED}. A node that has not failed must release it first (P10). */
     public static boolean permitsRetire(LedgerState state, int partition, int nodeId, HolderFilter filter) {
+        return permitsRetire(state, partition, nodeId, filter, CopyCounting.BY_SET);
+    }
+
+    private static boolean permitsRetire(
+            LedgerState state, int partition, int nodeId, HolderFilter filter, CopyCounting counting) {
         ClusterMap map = state.map();
         Assignment assignment = map.getAssignment(partition);
         if (assignment.isAssignedTo(nodeId)
@@ -103,13 +103,29 @@ public final class SafetyCheck {
             return false;
         }
         return !assignment.formerHolderIds().contains(nodeId)
-                || (map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter));
+                || (map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter, counting));
     }
 
-    static boolean canRetire(LedgerState state, Set<Integer> nodeIds) {
+    /** The state machine's check of a removal's completion. The leader has also checked it against the heartbeats. */
+    static boolean permitsCompletion(LedgerState state, OperationType type, Set<Integer> nodeIds) {
+        ClusterMap map = state.map();
+        if (type == OperationType.DRAIN
+                && !listAffectedPartitions(state, nodeIds).isEmpty()) {
+            return false;
+        }
+        if (type == OperationType.DRAIN && !map.hasVersion3Rules()) {
+            return true;
+        }
+        if (type == OperationType.MAINTENANCE
+                && nodeIds.stream().anyMatch(id -> map.getNode(id).state() == NodeState.ACTIVE)) {
+            return false;
+        }
+        CopyCounting counting = CopyCounting.forCommands(map);
         return IntStream.of(state.partitionIndex().listCandidates(new NodeFilter(nodeIds)))
-                .allMatch(partition ->
-                        nodeIds.stream().allMatch(id -> permitsRetire(state, partition, id, HolderFilter.ALL)));
+                .allMatch(partition -> nodeIds.stream()
+                        .allMatch(id -> type == OperationType.RETIRE
+                                ? permitsRetire(state, partition, id, HolderFilter.ALL, counting)
+                                : permitsStop(map, partition, id, HolderFilter.ALL, counting)));
     }
 
     /** Returns the nodes that are not {@code ACTIVE}, and that every partition permits to stop. */

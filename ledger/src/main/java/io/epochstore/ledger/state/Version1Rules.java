@@ -63,7 +63,8 @@ final class Version1Rules {
                 partitions,
                 (id, _) -> map.getNode(id).isLive()
                         && evidence.hasResponded(map.getNode(id))
-                        && !(type == OperationType.MAINTENANCE && nodeIds.contains(id))));
+                        && !(type == OperationType.MAINTENANCE && nodeIds.contains(id)),
+                CopyCounting.BY_FULL_HOLDER));
         if (type != OperationType.MAINTENANCE && !partitions.isEmpty()) {
             CapacityCheck check = new CapacityCheck(state, nodeIds, evidence);
             long usedBytes = map.nodes().stream()

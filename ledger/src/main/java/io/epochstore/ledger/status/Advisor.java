@@ -7,11 +7,13 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.StateMachine;
 import java.util.Collection;
@@ -111,7 +113,11 @@ final class Advisor {
                         && observation.getNode(node.id()).isServing())
                 .forEach(node -> responders.put(node.id(), node.incarnation()));
 
-        Command command = new Command.SubmitOperation(0, request, observation.createEvidence(request, responders));
+        AdmissionEvidence evidence = observation.createEvidence(state, request, responders);
+        Command command = new Command.SubmitOperation(
+                0,
+                request,
+                RemovalAdmission.forRequest(state, request, evidence).adaptEvidenceToVersion());
         return switch (StateMachine.applyCommand(state, command).outcome()) {
             case Outcome.Rejected rejected -> rejected.code().name();
             case Outcome.Decided(Operation operation)

@@ -31,13 +31,10 @@ final class CoverAnalysis {
         List<Integer> memberIds = set.listNodeIds().stream()
                 .filter(id -> isAwaited(map.getNode(id), set, group.test(id)))
                 .toList();
-        if (!memberIds.isEmpty()) {
-            return memberIds;
-        }
-        // All lost members are declared, so the cover lacks a former holder.
-        return assignment.formerHolderIds().stream()
-                .filter(id -> !group.test(id) && map.getNode(id).health() == NodeHealth.UP)
-                .toList();
+        // A declaration for the members gives a cover only with the former holders.
+        Stream<Integer> formerHolderIds = assignment.formerHolderIds().stream()
+                .filter(id -> !group.test(id) && !map.getNode(id).isLossDeclared());
+        return Stream.concat(memberIds.stream(), formerHolderIds).toList();
     }
 
     private static boolean isAwaited(NodeInfo member, ReplicaSet set, boolean canAnswer) {

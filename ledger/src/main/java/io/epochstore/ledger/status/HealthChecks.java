@@ -106,7 +106,7 @@ final class HealthChecks {
 
         NavigableSet<Digest> digests = observation.collectUnavailableDigests();
         if (!digests.isEmpty()) {
-            String message = digests.size() + " blobs have no reachable intact copy, such as " + digests.first();
+            String message = observation.describeUnavailableBlobs(digests.size()) + ", such as " + digests.first();
             Advisor.Advice advice = advisor.adviseUnavailableBlobs(digests);
             checks.addCheck(new HealthCheck(
                     "BLOBS_UNAVAILABLE", CRITICAL.name(), message, advice.text(), List.of(), advice.request()));

@@ -2,6 +2,7 @@ package io.epochstore.ledger.status;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -52,9 +53,11 @@ final class MaintenanceBatch {
                 .toList();
         List<Integer> selectedIds = new ArrayList<>();
         for (int candidateId : candidateIds) {
-            IntPredicate keepsCopies = partition -> SafetyCheck.countHolders(
+            IntPredicate keepsCopies = partition -> CopyRule.countCopies(
+                            map,
                             map.getAssignment(partition),
-                            id -> id != candidateId && servingIds.get(id) && observation.isSoundHolder(id, partition))
+                            id -> id != candidateId && servingIds.get(id) && observation.isSoundHolder(id, partition),
+                            _ -> true)
                     >= SafetyCheck.MIN_LIVE_COPIES;
             if (selectedIds.size() < maxCount
                     && partitionsByNodeId.getOrDefault(candidateId, List.of()).stream()

@@ -84,7 +84,7 @@ public final class OperationProgress {
             analysis.checkReceivers(listAbsentNodes(), deficitCount > 0);
         }
         analysis.checkPartitions(pendingPartitions, operation.getType());
-        if (operation.getType() == OperationType.RETIRE) {
+        if (operation.getType() == OperationType.RETIRE || operation.getType() == OperationType.DRAIN) {
             analysis.checkFormerHolders(pendingPartitions, nodeIds);
         }
         List<Blocker> blockers = new ArrayList<>(analysis.listBlockers());
@@ -180,15 +180,17 @@ public final class OperationProgress {
         return switch (operation.getType()) {
             case ADD, RESUME ->
                 isPendingSlot(partition, 0) || isPendingSlot(partition, 1) || isPendingSlot(partition, 2);
-            case DRAIN -> filter.isAssignedTo(state, partition);
+            case DRAIN -> filter.isAssignedTo(state, partition) || !permitsStop(partition);
             case RETIRE ->
                 !nodeIds.stream()
                         .allMatch(id -> SafetyCheck.permitsRetire(state, partition, id, observation::isSoundHolder));
-            case MAINTENANCE ->
-                !nodeIds.stream()
-                        .allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder));
+            case MAINTENANCE -> !permitsStop(partition);
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
         };
+    }
+
+    private boolean permitsStop(int partition) {
+        return nodeIds.stream().allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder));
     }
 
     private boolean awaitsDeclaredLoss(int partition) {

@@ -2,6 +2,7 @@ package io.epochstore.ledger.status;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -17,6 +19,8 @@ import java.util.function.ToLongFunction;
  * counts, damage and lag say which do not.
  */
 final class PartitionCopies {
+    private final ClusterMap map;
+    private final Map<Integer, ServingNode> servingNodes;
     private final int partition;
     private final Assignment assignment;
 
@@ -37,6 +41,8 @@ final class PartitionCopies {
             Map<Integer, ServingNode> servingNodes,
             int partition,
             long unavailableCount) {
+        this.map = map;
+        this.servingNodes = servingNodes;
         this.unavailableCount = unavailableCount;
         this.partition = partition;
         assignment = map.getAssignment(partition);
@@ -47,7 +53,7 @@ final class PartitionCopies {
 
         // Without a cover, absent nodes may hold more. With one, such blobs were never saved or are declared lost.
         boolean isCovered = CoverRule.coversAllSets(map, assignment, servingNodes::containsKey);
-        isBlobCountExact = countAssignedCopies(node -> isUpToDate(node, assignedBlobCount)) > 0;
+        isBlobCountExact = countAssignedCopies(node -> isUpToDate(node, assignedBlobCount), _ -> true) > 0;
         boolean isServedWhole = isCovered && isBlobCountExact;
         blobCount = isServedWhole ? assignedBlobCount : observation.partitionBlobCounts()[partition];
         byteCount = isServedWhole ? assignedByteCount : observation.partitionBytes()[partition];
@@ -93,46 +99,41 @@ final class PartitionCopies {
     }
 
     private int countCommonCopies(long assignedBlobCount) {
-        int copies = Math.min(
-                countAssignedCopies(node -> isUpToDate(node, assignedBlobCount) && !node.isDamaged(partition)),
+        Predicate<ServingNode> isIntact = node -> !node.isDamaged(partition);
+        int reportedCopies = Math.min(
+                countAssignedCopies(isIntact, node -> isUpToDate(node, assignedBlobCount)),
                 countStoredCopies(findBaselineBlobCount()));
+        // Lag and blob counts include writes that were never saved, so they cannot lower what the map proves.
+        int copies = Math.max(reportedCopies, Math.min(ReplicaSet.SIZE, countAssignedCopies(isIntact, _ -> false)));
         // Members that have restarted are no full holders yet, but a cover holds every saved blob.
         boolean isReadable = !holders.isEmpty() && findMaximum(this::countHeldBlobs) == blobCount;
         return Math.max(copies, isReadable ? 1 : 0);
     }
 
-    /** Whether the node holds what the map expects of it. One that is not a full holder is expected to lag. */
+    /** Whether the node has fetched the writes that it missed. One that is being backfilled is expected to lag. */
     private boolean isUpToDate(ServingNode node, long assignedBlobCount) {
         if (node.isFull() && node.getUsage().getBlobCount(partition) < assignedBlobCount) {
             return false;
         }
-        return !node.isLagging(partition)
-                || !assignment.isFullHolder(node.info().id());
-    }
-
-    /**
-     * Returns the fewest eligible holders of the settled blobs and of any set's writes. During a move these are different
-     * nodes: the leaving member has the old blobs, and the joining one the new.
-     */
-    private int countAssignedCopies(Predicate<ServingNode> isEligible) {
-        int copies = countHolders(node -> assignment.isFullHolder(node.info().id()) && isEligible.test(node));
-        for (ReplicaSet set : assignment.previous()) {
-            copies = Math.min(copies, countHolders(node -> holdsWritesOf(node, set) && isEligible.test(node)));
-        }
-        int memberCount =
-                countHolders(node -> assignment.current().contains(node.info().id()) && isEligible.test(node));
-        return Math.min(copies, memberCount);
-    }
-
-    private boolean holdsWritesOf(ServingNode node, ReplicaSet set) {
         int nodeId = node.info().id();
-        // A member that has left fetches no write that it missed, and a deferred backfill keeps its set from settling.
-        boolean mayKeepGap = !assignment.current().contains(nodeId)
-                && !assignment.deferredNodeIds().isEmpty();
-        return assignment.getSyncedEpoch(nodeId) >= set.endEpoch()
-                || (set.contains(nodeId)
-                        && !mayKeepGap
-                        && (assignment.isFullHolder(nodeId) || !node.info().hasRestartedSince(set)));
+        // A deferred backfill keeps the set of a member that has left from settling, so only its sync report shows its
+        // writes.
+        if (!assignment.current().contains(nodeId)
+                && !assignment.deferredNodeIds().isEmpty()) {
+            return false;
+        }
+        return !node.isLagging(partition) || !(assignment.isFullHolder(nodeId) || assignment.isDeferred(nodeId));
+    }
+
+    private int countAssignedCopies(Predicate<ServingNode> isCounted, Predicate<ServingNode> isUpToDate) {
+        return CopyRule.countCopies(map, assignment, selectServingIds(isCounted), selectServingIds(isUpToDate));
+    }
+
+    private IntPredicate selectServingIds(Predicate<ServingNode> condition) {
+        return nodeId -> {
+            ServingNode node = servingNodes.get(nodeId);
+            return node != null && condition.test(node);
+        };
     }
 
     /** Returns the number of blobs that every healthy current member has had time to copy and to report. */
@@ -142,13 +143,16 @@ final class PartitionCopies {
                 : 0);
     }
 
-    /** Returns how many copies of {@code expectedCount} blobs the holders' counts add up to. */
+    /** Returns how many copies of {@code expectedCount} blobs the assigned nodes' counts add up to. */
     private int countStoredCopies(long expectedCount) {
         if (expectedCount == 0) {
             return ReplicaSet.SIZE;
         }
         long copyCount = 0;
         for (ServingNode node : holders) {
+            if (!assignment.isAssignedTo(node.info().id())) {
+                continue;
+            }
             boolean hasSyncedSinceReport =
                     assignment.isFullHolder(node.info().id()) && node.getUsage().getEpoch() < assignment.settledEpoch();
             copyCount += hasSyncedSinceReport
@@ -161,14 +165,6 @@ final class PartitionCopies {
     private long countHeldBlobs(ServingNode node) {
         long maxCount = node.isLagging(partition) ? Math.max(0, blobCount - 1) : blobCount;
         return Math.min(maxCount, node.countIntactBlobs(partition));
-    }
-
-    private int countHolders(Predicate<ServingNode> condition) {
-        int count = 0;
-        for (ServingNode node : holders) {
-            count += condition.test(node) ? 1 : 0;
-        }
-        return count;
     }
 
     private long findMaximum(ToLongFunction<ServingNode> getter) {

@@ -3,6 +3,7 @@ package io.epochstore.ledger.status;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -164,11 +165,12 @@ final class StallAnalysis {
         }
     }
 
-    /** A retiring node releases its partitions itself. One that has failed needs two other holders of each instead. */
-    void checkFormerHolders(List<Integer> partitions, List<Integer> retiringIds) {
-        List<Integer> silentIds = retiringIds.stream()
-                .filter(id ->
-                        !map.getNode(id).isGone() && observation.getNode(id).isSilent())
+    /** A retiring node releases its partitions itself. One that has failed or only drains needs two other copies of each instead. */
+    void checkFormerHolders(List<Integer> partitions, List<Integer> leavingIds) {
+        List<Integer> silentIds = leavingIds.stream()
+                .filter(id -> map.getNode(id).isRetiring()
+                        && !map.getNode(id).isGone()
+                        && observation.getNode(id).isSilent())
                 .toList();
         if (!silentIds.isEmpty()) {
             addNodes(Blocker.Code.NODE_UNAVAILABLE, silentIds);
@@ -176,11 +178,11 @@ final class StallAnalysis {
         for (int partition : partitions) {
             Assignment assignment = map.getAssignment(partition);
             if (assignment.formerHolderIds().stream()
-                    .anyMatch(id -> retiringIds.contains(id)
+                    .anyMatch(id -> leavingIds.contains(id)
                             && !SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder))) {
                 List<Integer> uncountedIds = assignment.current().listNodeIds().stream()
                         .filter(id -> isAbsent(id)
-                                || !assignment.isFullHolder(id)
+                                || !CopyRule.holdsEndedSets(map, assignment, id)
                                 || !observation.isSoundHolder(id, partition))
                         .toList();
                 addPartition(Blocker.Code.TOO_FEW_COPIES, partition, uncountedIds);
@@ -201,14 +203,19 @@ final class StallAnalysis {
     private void checkDigests(List<Integer> partitions) {
         List<Digest> digests = observation.collectUnavailableDigests().stream()
                 .filter(digest -> Collections.binarySearch(partitions, map.getPartition(digest)) >= 0)
-                .limit(MAX_LISTED_DIGESTS)
                 .toList();
         if (!digests.isEmpty()) {
-            String message = "%d blobs have no reachable intact copy. %s"
+            String message = "%s. %s"
                     .formatted(
-                            digests.size(),
+                            observation.describeUnavailableBlobs(digests.size()),
                             advisor.adviseUnavailableBlobs(digests).text());
-            blockers.add(new Blocker(Blocker.Code.BLOBS_UNAVAILABLE, message, List.of(), 0, List.of(), digests));
+            blockers.add(new Blocker(
+                    Blocker.Code.BLOBS_UNAVAILABLE,
+                    message,
+                    List.of(),
+                    0,
+                    List.of(),
+                    digests.stream().limit(MAX_LISTED_DIGESTS).toList()));
         }
     }
 

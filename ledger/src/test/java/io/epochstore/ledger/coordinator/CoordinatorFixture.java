@@ -22,10 +22,12 @@ import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogStatus;
@@ -86,6 +88,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         List<Integer> laggingPartitions = List.of();
         List<Digest> unavailableDigests = List.of();
         boolean canSync = true;
+        boolean canFetchMissedWrites = true;
         boolean canRelease = true;
         int maxReleasesPerHeartbeat = Integer.MAX_VALUE;
         int heartbeatCount;
@@ -140,9 +143,17 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     /** Starts a cluster whose nodes, node-1 and up, are dealt over the racks in turn. */
     CoordinatorFixture(int nodeCount, int rackCount) {
+        this(nodeCount, rackCount, ProcessVersion.CURRENT.maxVersion());
+    }
+
+    CoordinatorFixture(int nodeCount, int rackCount, int clusterVersion) {
         this.rackCount = rackCount;
+        Transition initialization = StateMachine.applyCommand(
+                state, new Command.Initialize(0, LedgerFixture.CLUSTER_ID, 7, Settings.DEFAULTS, clusterVersion));
+        state = initialization.state();
+        coordinator.acceptTransition(++appliedIndex, initialization);
         coordinator.start();
-        runUntil(() -> state.getEpoch() > 0, 1);
+
         runOperation(OperationType.ADD, startNodes(nodeCount));
         runSeconds(3);
     }
@@ -197,6 +208,10 @@ final class CoordinatorFixture implements LedgerLog, Transport {
             loop.schedule(
                     peerResponse.equals(TIMEOUT) ? Request.PingPeer.PING_TIMEOUT_NANOS : 0,
                     () -> handler.accept(result));
+        } else if (response instanceof Response.Pong pong && request instanceof SyncRequest.SyncPartitions sync) {
+            Response result = new Response.Inventory(
+                    pong.epoch(), node.storeId, node.canFetchMissedWrites ? sync.partitions() : List.of(), null, false);
+            loop.execute(() -> handler.accept(result));
         } else {
             loop.schedule(response.equals(TIMEOUT) ? timeoutNanos : 0, () -> handler.accept(response));
         }
@@ -363,6 +378,17 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     void runOperation(OperationType type, String... names) {
         OperationStatus view = getValue(submitOperation(type, false, names));
         runUntil(() -> state.operations().get(view.id()).state() == OperationState.DONE, 3);
+    }
+
+    /** Makes the restarted node a full holder wherever it may report without a cover. */
+    void commitUncoveredReports(String name) {
+        NodeInfo node = state.map().findNode(name);
+        List<LedgerRequest.SyncReport> reports = IntStream.range(0, state.map().getPartitionCount())
+                .mapToObj(partition -> new LedgerRequest.SyncReport(partition, state.getEpoch(), false))
+                .toList();
+        Command command = new Command.ApplyReports(
+                0, List.of(new Command.NodeReports(node.id(), node.incarnation(), reports, List.of())));
+        this.<SubmitResult>awaitResult(callback -> submitCommand(command, callback));
     }
 
     void changeSetting(String key, String value) {

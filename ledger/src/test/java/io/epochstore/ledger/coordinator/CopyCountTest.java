@@ -83,6 +83,20 @@ class CopyCountTest {
     }
 
     @Test
+    void countOfUnavailableBlobsIsALowerBoundOnceANodeListsNoMore() {
+        List<Digest> digests = IntStream.range(0, 64)
+                .mapToObj(index -> new Digest(0, 0, 0, index))
+                .toList();
+        node.unavailableDigests = digests.subList(0, 63);
+        fixture.runSeconds(1);
+        assertThat(fixture.getCheck("BLOBS_UNAVAILABLE").message()).startsWith("63 blobs");
+
+        node.unavailableDigests = digests;
+        fixture.runSeconds(1);
+        assertThat(fixture.getCheck("BLOBS_UNAVAILABLE").message()).startsWith("at least 64 blobs");
+    }
+
+    @Test
     void countsStayAtThreeUnderLoadAndThroughMoves() {
         fixture.loop.scheduleRepeating(50_000_000, () -> fixture.blobsPerPartition++);
         fixture.submitOperation(OperationType.ADD, false, fixture.startNodes(3));

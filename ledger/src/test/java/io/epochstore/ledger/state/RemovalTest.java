@@ -131,7 +131,8 @@ class RemovalTest {
                 responders,
                 new TreeMap<>(),
                 List.of(),
-                new TreeMap<>(Map.of(fixture.getNode(second).id(), List.of(0))));
+                new TreeMap<>(Map.of(fixture.getNode(second).id(), List.of(0))),
+                null);
 
         var outcome = (Outcome.Decided) fixture.applyCommand(
                 new Command.SubmitOperation(0, LedgerFixture.createRequest(MAINTENANCE, first), evidence));

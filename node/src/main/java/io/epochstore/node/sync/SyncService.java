@@ -93,6 +93,8 @@ public final class SyncService {
             case SyncRequest.PullLogs pull -> logServer.handlePull(pull, responder);
             case SyncRequest.FetchBlobs fetch -> logServer.handleFetch(fetch, responder);
             case SyncRequest.ConfirmHeld confirm -> confirmer.handleConfirm(confirm, responder);
+            case SyncRequest.SyncPartitions sync ->
+                SyncProbe.handleRequest(context, fetcher, forwarder, sync, responder);
             case SyncRequest.AnnounceLogs announcement -> {
                 puller.handleAnnouncement(announcement);
                 responder.accept(Response.DONE);

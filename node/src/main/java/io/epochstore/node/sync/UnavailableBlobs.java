@@ -6,6 +6,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.index.CopyState;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.function.IntConsumer;
  * whether its copy is older than the declaration.
  */
 final class UnavailableBlobs {
-    private static final int MAX_DIGESTS = 64;
+
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -81,7 +82,7 @@ final class UnavailableBlobs {
                 || (declarationNanos != null && fetchStartNanos - declarationNanos < DECLARATION_DELAY_NANOS)) {
             return;
         }
-        if (failuresByDigest.size() < MAX_DIGESTS || failuresByDigest.containsKey(digest)) {
+        if (failuresByDigest.size() < Heartbeat.MAX_UNAVAILABLE_DIGESTS || failuresByDigest.containsKey(digest)) {
             failuresByDigest.put(digest, new Failure(entry, context.loop().readNanos(), listUpHolders(digest)));
         }
     }

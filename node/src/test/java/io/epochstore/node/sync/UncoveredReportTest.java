@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
 import java.io.IOException;
@@ -35,6 +36,27 @@ class UncoveredReportTest extends SyncTestBase {
         restartSurvivors(1);
 
         assertThat(List.of(1, 2)).noneMatch(this::hasSyncReport);
+    }
+
+    @Test
+    void nodeThatWasAbsentWhileASetSettledCompletesNoFullCopy() throws IOException {
+        stopNode(0);
+        changeNode(0, node -> node.withHealth(NodeHealth.DOWN));
+        long settledEpoch = ledger.getEpoch();
+        restartNode(2);
+        waitUntil(() -> nodes.get(2).getReportedEpoch() > 0);
+
+        for (long syncedEpoch : List.of(settledEpoch - 1, settledEpoch)) {
+            long epoch = ledger.getEpoch() + 1;
+            publish(new Assignment(
+                    ReplicaSet.create(List.of(0, 1, 2), epoch, 0),
+                    List.of(ReplicaSet.create(List.of(0, 1, 2), settledEpoch, epoch)),
+                    List.of(new SyncedEpoch(1, syncedEpoch)),
+                    List.of(),
+                    settledEpoch));
+            runSeconds(10);
+            assertThat(hasSyncReport(2)).isEqualTo(syncedEpoch == settledEpoch);
+        }
     }
 
     private void restartSurvivors(int... retainedNodeIds) throws IOException {

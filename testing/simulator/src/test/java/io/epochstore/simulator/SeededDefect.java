@@ -74,8 +74,13 @@ enum SeededDefect {
             new SourcePatch("ledger.state.RemovalAdmission", "&& hasFormerHolder(partition)", "&& false"),
             new SourcePatch(
                     "ledger.state.SafetyCheck",
-                    "map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter)",
+                    "map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter, counting)",
                     "true")),
+    ANY_SYNCED_EPOCH_PERMITS_STOP(
+            "ledger.state.SafetyCheck",
+            "counting.permitsFormerHolderStop(",
+            "CopyCounting.BY_FULL_HOLDER.permitsFormerHolderStop("),
+    ADMISSION_WITHOUT_SYNC("ledger.state.AdmissionEvidence", "return sync == null", "return true"),
     DECLARATION_OUTLIVES_UPLOAD(
             new SourcePatch("store.LossDeclarations", "&& copy.sequence() == sequence", ""),
             new SourcePatch("store.LossDeclarations", "declaredSequences.remove(digest) != null", "false"));
@@ -114,6 +119,7 @@ enum SeededDefect {
                         "a former member holds the third copy of a blob that was saved after it left";
                     case NO_REPLACEMENT_GATE -> "two replacements that no old member has adopted";
                     case SAFE_TO_STOP_WITH_ONE_COPY -> "only one member syncs after a maintenance request";
+                    case ANY_SYNCED_EPOCH_PERMITS_STOP -> "a node that was absent while a set settled returns";
                     default -> null;
                 });
     }

@@ -16,7 +16,14 @@ public record Checkers(SavedBlobs savedBlobs, KnownHolders knownHolders, LedgerC
         MessageChecker messages = new MessageChecker(cluster, savedBlobs, knownHolders);
         DeletionChecker deletions = new DeletionChecker(cluster, savedBlobs, knownHolders);
         PathRecorder paths = new PathRecorder(cluster);
-        List.of(paths, savedBlobs, knownHolders, ledger, messages, deletions, new CopyChecker(cluster, savedBlobs))
+        List.of(
+                        paths,
+                        savedBlobs,
+                        knownHolders,
+                        ledger,
+                        messages,
+                        deletions,
+                        new CopyChecker(cluster, savedBlobs, ledger))
                 .forEach(cluster::addListener);
         List.<NetworkObserver>of(paths, messages, deletions).forEach(cluster.environment.network::addObserver);
         return new Checkers(savedBlobs, knownHolders, ledger, new StatusChecker(cluster, savedBlobs, knownHolders));

@@ -5,11 +5,14 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.simulator.cluster.Cluster;
@@ -23,18 +26,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Compares what the ledger believes with the copies that are on the disks: covers, copy counts, "safe to stop" and synced epochs. */
+/** Compares what the ledger believes with the copies that are on the disks: covers, copy counts, removals and synced epochs. */
 final class CopyChecker implements ClusterListener {
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
+    private final LedgerChecker ledgerChecker;
 
     /** The ledger's epoch when each node last lost copies. */
     private final Map<String, Long> diskLossEpochs = new HashMap<>();
 
     private Set<Integer> safeToStopIds = Set.of();
 
-    CopyChecker(Cluster cluster, SavedBlobs savedBlobs) {
+    CopyChecker(Cluster cluster, SavedBlobs savedBlobs, LedgerChecker ledgerChecker) {
+        this.ledgerChecker = ledgerChecker;
         this.cluster = cluster;
         this.savedBlobs = savedBlobs;
         savedBlobs.setSaveListener(this::checkBlob);
@@ -45,7 +52,65 @@ final class CopyChecker implements ClusterListener {
         if (transition.delta() != null) {
             safeToStopIds = SafetyCheck.listSafeToStop(transition.state(), HolderFilter.ALL);
             savedBlobs.listGuaranteed().forEach(this::checkBlob);
+            oldState.map().nodes().forEach(old -> checkCompletion(oldState.map(), old));
         }
+    }
+
+    /** The blobs that were saved before the request must have two copies on nodes that have run since. */
+    @Override
+    public void observeAcceptance(LedgerState oldState, Operation operation) {
+        Long startNanos = ledgerChecker.findRequestNanos(operation.request());
+        if (startNanos == null || !operation.getType().isRemoval()) {
+            return;
+        }
+        ClusterMap map = oldState.map();
+        Predicate<NodeInfo> isCounted =
+                node -> cluster.getRegisteredMachine(node).hasRunSince(startNanos)
+                        && !(operation.getType() == OperationType.MAINTENANCE
+                                && operation.nodeIds().contains(node.id()));
+        for (SavedBlob blob : savedBlobs.listGuaranteed()) {
+            Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
+            boolean isAffected = operation.nodeIds().stream()
+                    .anyMatch(id -> wasMemberBefore(assignment, id, startNanos)
+                            || (operation.getType() != OperationType.DRAIN
+                                    && isFormerHolder(map, map.getNode(id), blob)));
+            if (isAffected && blob.saveNanos < startNanos) {
+                requireLiveCopies(
+                        Invariant.SAFE_REMOVAL, map, blob, isCounted, () -> operation.request() + " is accepted");
+            }
+        }
+    }
+
+    private boolean wasMemberBefore(Assignment assignment, int nodeId, long nanos) {
+        return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+                .anyMatch(set -> set.contains(nodeId) && cluster.log.getCommitNanos(set.startEpoch()) <= nanos);
+    }
+
+    private void checkCompletion(ClusterMap oldMap, NodeInfo old) {
+        NodeInfo node = cluster.getMap().findNode(old.id());
+        if (node == null
+                || node.state() == old.state()
+                || (node.state() != NodeState.DRAINED && node.state() != NodeState.RETIRED)) {
+            return;
+        }
+        for (SavedBlob blob : savedBlobs.listGuaranteed()) {
+            if (isFormerHolder(oldMap, old, blob)) {
+                requireLiveCopies(
+                        Invariant.SAFE_REMOVAL,
+                        oldMap,
+                        blob,
+                        _ -> true,
+                        () -> node.name() + " becomes " + node.state());
+            }
+        }
+    }
+
+    /** An operator who has declared a node lost has given up its copies. */
+    private static boolean isFormerHolder(ClusterMap map, NodeInfo node, SavedBlob blob) {
+        return !node.isLossDeclared()
+                && map.getAssignment(map.getPartition(blob.digest))
+                        .formerHolderIds()
+                        .contains(node.id());
     }
 
     @Override
@@ -64,13 +129,10 @@ final class CopyChecker implements ClusterListener {
         }
         ClusterMap map = cluster.getMap();
         Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
-        List<Integer> namedIds = assignment.listAssignedNodeIds();
-        List<NodeInfo> holders = namedIds.stream()
-                .map(map::getNode)
-                .filter(node -> isPresumedHolder(node, blob))
-                .toList();
+
+        long holderCount = streamHolders(map, blob).count();
         Invariant.TWO_COPIES.require(
-                !diskLossEpochs.isEmpty() || holders.size() >= ReplicaSet.WRITE_QUORUM,
+                holderCount + blob.faults.size() >= ReplicaSet.WRITE_QUORUM,
                 () -> describeHolders(blob, "is not on two named nodes"));
         // A reader may reach exactly the nodes that lack the blob, so this needs no read to find a false "not found".
         Invariant.NO_FALSE_NOT_FOUND.require(
@@ -82,22 +144,39 @@ final class CopyChecker implements ClusterListener {
                     entry.epoch() < blob.setEndEpoch || isPresumedHolder(node, blob),
                     () -> describeHolders(blob, "is not on %s, syncedEpoch=%d".formatted(node.name(), entry.epoch())));
         }
-        for (int nodeId : namedIds) {
-            if (safeToStopIds.contains(nodeId)) {
-                checkSafeToStop(blob, map.getNode(nodeId), holders);
+        for (int nodeId : safeToStopIds) {
+            NodeInfo node = map.getNode(nodeId);
+            if (assignment.isAssignedTo(nodeId) || isFormerHolder(map, node, blob)) {
+                boolean hasAcknowledged = blob.acknowledgers.contains(node.name());
+                requireLiveCopies(
+                        Invariant.SAFE_TO_STOP,
+                        map,
+                        blob,
+                        holder -> !(hasAcknowledged && hasStoppedBefore(holder, node)),
+                        () -> node.name() + " is safe to stop");
             }
         }
     }
 
-    private void checkSafeToStop(SavedBlob blob, NodeInfo node, List<NodeInfo> holders) {
-        boolean hasAcknowledged = blob.acknowledgers.contains(node.name());
-        long liveCount = holders.stream()
-                .filter(holder -> holder.isLive() && !(hasAcknowledged && hasStoppedBefore(holder, node)))
+    private void requireLiveCopies(
+            Invariant invariant,
+            ClusterMap map,
+            SavedBlob blob,
+            Predicate<NodeInfo> isCounted,
+            Supplier<String> event) {
+        long liveCount = streamHolders(map, blob)
+                .filter(NodeInfo::isLive)
+                .filter(isCounted)
                 .count();
-        Invariant.SAFE_TO_STOP.require(
+        invariant.require(
                 liveCount >= SafetyCheck.MIN_LIVE_COPIES,
-                () -> describeHolders(
-                        blob, "has %d live copies while %s is safe to stop".formatted(liveCount, node.name())));
+                () -> describeHolders(blob, "has %d live copies when %s".formatted(liveCount, event.get())));
+    }
+
+    private Stream<NodeInfo> streamHolders(ClusterMap map, SavedBlob blob) {
+        return map.getAssignment(map.getPartition(blob.digest)).listAssignedNodeIds().stream()
+                .map(map::getNode)
+                .filter(node -> isPresumedHolder(node, blob));
     }
 
     /** Whether the incarnation of {@code holder} had ended before {@code node} was asked to enter maintenance. */

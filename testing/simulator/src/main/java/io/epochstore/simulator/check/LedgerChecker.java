@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the ledger's decisions: one history, one replacement at a time, and the admission of removals. */
 public final class LedgerChecker implements ClusterListener {
@@ -47,6 +48,12 @@ public final class LedgerChecker implements ClusterListener {
     /** Records that an operator sends {@code request}, which differs from every earlier one. */
     public void recordRequest(OperationRequest request) {
         requestNanos.put(request, cluster.environment.readNanos());
+    }
+
+    /** Returns when an operator sent {@code request}, or null if a script has injected it into the log. */
+    @Nullable
+    Long findRequestNanos(OperationRequest request) {
+        return requestNanos.get(request);
     }
 
     /** Records the answer that {@code request} has had no effect. */

@@ -32,6 +32,9 @@ public final class SavedBlob {
     /** The time of the first acknowledgment. */
     final long writeNanos;
 
+    /** The time of the acknowledgment that saved the blob. */
+    long saveNanos;
+
     /** Whether an operator has declared the digest lost after {@link #epoch}. */
     boolean isDeclaredLost;
 

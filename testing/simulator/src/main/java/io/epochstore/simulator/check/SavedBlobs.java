@@ -112,6 +112,7 @@ public final class SavedBlobs implements ClusterListener {
         if (!blob.isSaved()) {
             return;
         }
+        blob.saveNanos = cluster.environment.readNanos();
         partialWrites.remove(write);
         savedWrites.add(write);
         blob.isDeclaredLost = epoch < getDeclarationEpoch(digest);

@@ -19,7 +19,7 @@ public enum Invariant {
     CORRECT_CONTENT,
     /** Promise 3: all processes see the same map for an epoch, and no node reports a lower epoch than before. */
     ORDERED_HISTORY,
-    /** Promise 4: an accepted removal leaves two live copies, and a refused request never takes effect. */
+    /** Promise 4: an accepted or completed removal leaves two live copies, and a refused request never takes effect. */
     SAFE_REMOVAL,
     /** Promise 5: no acknowledgment without the ledger's majority. */
     MAJORITY_CHECK,
@@ -29,7 +29,7 @@ public enum Invariant {
     FENCE,
     /** P4: one replacement at a time. */
     REPLACEMENT_GATE,
-    /** Without disk loss, two named nodes hold each saved blob. */
+    /** Two named nodes hold each saved blob, less its faulty copies. */
     TWO_COPIES,
     /** "Safe to stop" implies two live copies. */
     SAFE_TO_STOP,

@@ -1,0 +1,230 @@
+package io.epochstore.ledger.coordinator;
+
+import static io.epochstore.core.map.OperationType.DRAIN;
+import static io.epochstore.core.map.OperationType.MAINTENANCE;
+import static io.epochstore.core.map.OperationType.RESUME;
+import static io.epochstore.core.map.OperationType.RETIRE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
+import io.epochstore.ledger.state.HolderFilter;
+import io.epochstore.ledger.state.SafetyCheck;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that lacks blobs is no copy of them: in admission, completion, "safe to stop", batches and status. */
+class LiveCopyTest {
+    private CoordinatorFixture fixture;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void nodeThatMissedASettledSetPermitsNoStopOrRetire(int clusterVersion) {
+        fixture = new CoordinatorFixture(6, 6, clusterVersion);
+        List<String> names = listMemberNames();
+        String drained = names.get(0);
+        drainWhileMemberIsAbsent(names);
+        String substitute = listMemberNames().get(2);
+        fixture.nodes.get(names.get(2)).setRunning(true);
+        fixture.runUntil(() -> listMemberNames().contains(names.get(2)), 5);
+
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.killNodes(names.get(1), substitute);
+
+        assertThat(SafetyCheck.permitsStop(
+                        fixture.getState().map(),
+                        0,
+                        fixture.describeNode(drained).id(),
+                        HolderFilter.ALL))
+                .isFalse();
+        assertThat(listBlockedPartitions(RETIRE, drained)).contains(0);
+    }
+
+    /** Drains the first of {@code names}, so that its set settles and the next set of the third does not. */
+    private void drainWhileMemberIsAbsent(List<String> names) {
+        fixture.nodes.get(names.get(2)).canSync = false;
+        submitOperation(DRAIN, names.get(0));
+        fixture.runSeconds(3);
+        fixture.nodes.get(names.get(1)).canSync = false;
+        fixture.killNodes(names.get(2));
+        assertThat(fixture.getState().map().listNames(getAssignment().formerHolderIds()))
+                .contains(names.get(0));
+        assertThat(getAssignment()
+                        .isFullHolder(fixture.describeNode(names.get(2)).id()))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void resumedNodeIsNoCopyUntilItHasCaughtUp(int clusterVersion) {
+        fixture = new CoordinatorFixture(4, 4, clusterVersion);
+        FakeNode resumed = fixture.nodes.get("node-1");
+        fixture.runOperation(MAINTENANCE, "node-1");
+        resumed.canSync = false;
+        submitOperation(RESUME, "node-1");
+        fixture.runSeconds(10);
+
+        assertThat(submitOperation(MAINTENANCE, "node-2").state()).isEqualTo(OperationState.REFUSED);
+        assertThat(selectBatch("node-2")).isEmpty();
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+
+        resumed.canSync = true;
+        fixture.runSeconds(3);
+        assertThat(selectBatch("node-2")).containsExactly("node-2");
+        fixture.runOperation(MAINTENANCE, "node-2");
+    }
+
+    @Test
+    void fullHomesAreNoCopiesOfTheWritesOfTheirSubstitutes() {
+        fixture = new CoordinatorFixture(5, 5);
+        List<String> fullNames = listMemberNames().subList(0, 2);
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fullNames.forEach(name -> fixture.nodes.get(name).freeBytes = 0);
+        fixture.runUntil(() -> listMemberNames().stream().noneMatch(fullNames::contains), 20);
+
+        assertThat(listBlockedPartitions(MAINTENANCE, listMemberNames().toArray(String[]::new)))
+                .contains(0);
+    }
+
+    @Test
+    void maintenanceNeedsPeersThatSyncAfterTheRequest() {
+        fixture = new CoordinatorFixture(3, 3);
+        fixture.nodes.get("node-3").canFetchMissedWrites = false;
+
+        assertThat(submitOperation(MAINTENANCE, "node-1").blockers())
+                .singleElement()
+                .satisfies(blocker -> assertThat(blocker.nodes()).containsExactly("node-1", "node-3"));
+
+        fixture.nodes.get("node-3").canFetchMissedWrites = true;
+        fixture.runOperation(MAINTENANCE, "node-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void damagedAndLaggingPeersDoNotPermitTheRetireOfASilentNode(int clusterVersion) {
+        fixture = new CoordinatorFixture(6, 6, clusterVersion);
+        List<String> names = listMemberNames();
+        fixture.nodes.get(names.get(1)).damagedPartitions = List.of(0);
+        fixture.nodes.get(names.get(2)).laggingPartitions = List.of(0);
+        fixture.killNodes(names.get(0));
+
+        assertThat(fixture.getCheck("NODE_DOWN").request()).isNull();
+        assertThat(listBlockedPartitions(RETIRE, names.get(0))).contains(0);
+    }
+
+    @Test
+    void drainIsNotDoneOnTheReportsOfMembersThatHaveStopped() {
+        fixture = new CoordinatorFixture(4, 4);
+        fixture.nodes.get("node-4").canSync = false;
+        submitOperation(DRAIN, "node-1");
+        fixture.runSeconds(3);
+        List<FakeNode> peers = List.of(fixture.nodes.get("node-2"), fixture.nodes.get("node-3"));
+        peers.forEach(peer -> peer.setRunning(false));
+        fixture.runSeconds(4);
+        fixture.nodes.get("node-4").canSync = true;
+        fixture.runSeconds(3);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.DRAINING);
+
+        peers.forEach(peer -> peer.setRunning(true));
+        fixture.runSeconds(3);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.DRAINED);
+    }
+
+    @Test
+    void removalCompletesWhenLagEndsWithoutANewEpoch() {
+        fixture = new CoordinatorFixture(3, 3);
+        FakeNode peer = fixture.nodes.get("node-2");
+        submitOperation(MAINTENANCE, "node-1");
+        peer.laggingPartitions = List.of(0);
+        fixture.runSeconds(5);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.ENTERING_MAINTENANCE);
+
+        peer.laggingPartitions = List.of();
+        fixture.runSeconds(2);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
+    }
+
+    @Test
+    void maintenanceOfAFormerHolderProbesThePartitionsThatItHasLeft() {
+        fixture = new CoordinatorFixture(60, 6);
+        fixture.nodes.values().forEach(node -> node.canRelease = false);
+        String home = listMemberNames().getFirst();
+        fixture.runOperation(MAINTENANCE, home);
+        List<String> substitutes = fixture.getState()
+                .map()
+                .listNames(fixture.getState().map().assignments().stream()
+                        .flatMap(assignment -> assignment.deferredNodeIds().stream())
+                        .toList());
+        fixture.runOperation(RESUME, home);
+
+        assertThat(substitutes)
+                .isNotEmpty()
+                .allSatisfy(name ->
+                        assertThat(listBlockedPartitions(MAINTENANCE, name)).isEmpty());
+    }
+
+    @Test
+    void nodeInMaintenanceIsPartOfTheCoverForADrain() {
+        fixture = new CoordinatorFixture(6, 6);
+        List<String> names = listMemberNames();
+        submitOperation(MAINTENANCE, names.get(0));
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.restartNode(names.get(2));
+        fixture.runSeconds(4);
+        fixture.commitUncoveredReports(names.get(2));
+
+        assertThat(CoordinatorFixture.getValue(fixture.submitOperation(DRAIN, true, names.get(2)))
+                        .blockers())
+                .noneMatch(blocker -> blocker.code().equals("NO_COVER"));
+    }
+
+    @Test
+    void spaceThatARunningDrainWillFillIsNotFree() {
+        fixture = new CoordinatorFixture(5, 5);
+        for (FakeNode node : fixture.nodes.values()) {
+            node.usedBytes = 77_000;
+            node.freeBytes = 45_000;
+            node.canSync = false;
+        }
+        fixture.runSeconds(3);
+        assertThat(submitOperation(DRAIN, "node-1").state()).isNotEqualTo(OperationState.REFUSED);
+        fixture.runSeconds(3);
+
+        assertThat(submitOperation(DRAIN, "node-2")).satisfies(operation -> {
+            assertThat(operation.state()).isEqualTo(OperationState.REFUSED);
+            assertThat(operation.blockers()).anyMatch(blocker -> blocker.code().equals("NO_SPACE"));
+        });
+    }
+
+    private OperationStatus submitOperation(OperationType type, String... names) {
+        return CoordinatorFixture.getValue(fixture.submitOperation(type, false, names));
+    }
+
+    private List<Integer> listBlockedPartitions(OperationType type, String... names) {
+        OperationStatus dryRun = CoordinatorFixture.getValue(fixture.submitOperation(type, true, names));
+        return dryRun.state() == OperationState.REFUSED
+                ? dryRun.blockers().stream()
+                        .flatMap(blocker -> blocker.partitions().stream())
+                        .toList()
+                : List.of();
+    }
+
+    private List<String> selectBatch(String... names) {
+        return fixture.awaitResult(
+                callback -> fixture.coordinator.getAdmin().selectMaintenanceBatch(List.of(names), 2, callback));
+    }
+
+    private Assignment getAssignment() {
+        return fixture.getState().map().getAssignment(0);
+    }
+
+    private List<String> listMemberNames() {
+        return fixture.getState().map().listNames(getAssignment().current().listNodeIds());
+    }
+}

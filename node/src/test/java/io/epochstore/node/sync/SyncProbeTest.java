@@ -1,0 +1,66 @@
+package io.epochstore.node.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.message.SyncRequest.SyncPartitions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SyncProbeTest extends SyncTestBase {
+    @Test
+    void memberConfirmsOnlyOnceItHasFetchedTheWritesThatItMissed() {
+        network.partition(List.of(getEndpoint(2)), List.of(getEndpoint(0), getEndpoint(1)));
+        List<Digest> digests = appendBlobs(600, 100, 0, 1);
+        assertThat(syncPartition(2)).isEmpty();
+
+        network.healPartitions();
+        assertThat(syncPartition(2)).containsExactly(PARTITION);
+        assertThat(digests).allMatch(digest -> holds(2, digest));
+    }
+
+    @Test
+    void oneStoppedPeerDoesNotPreventTheConfirmation() {
+        saveBlob();
+        stopNode(0);
+        assertThat(syncPartition(2)).containsExactly(PARTITION);
+    }
+
+    @Test
+    void memberWithADamagedCopyDoesNotConfirm() {
+        saveBlob();
+        corruptAndReadCopies(0, 1, 2);
+        assertThat(syncPartition(2)).isEmpty();
+    }
+
+    @Test
+    void joiningMemberNeedsTheNewWritesAndNotItsBackfill() {
+        saveBlob();
+        corruptCopies(0, 1, 2);
+        long epoch = ledger.getEpoch() + 1;
+        publish(new Assignment(
+                ReplicaSet.create(List.of(3, 1, 2), epoch, 0),
+                List.of(ReplicaSet.create(List.of(0, 1, 2), firstEpoch, epoch)),
+                listSynced(0, 1, 2),
+                List.of(),
+                firstEpoch));
+        assertThat(syncPartition(3)).containsExactly(PARTITION);
+        assertThat(holds(3, DIGEST)).isFalse();
+
+        network.partition(List.of(getEndpoint(3)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(2)));
+        List<Digest> digests = appendBlobs(600, 100, 1, 2);
+        assertThat(syncPartition(3)).isEmpty();
+        network.healPartitions();
+        assertThat(syncPartition(3)).containsExactly(PARTITION);
+        assertThat(digests).allMatch(digest -> holds(3, digest));
+    }
+
+    private List<Integer> syncPartition(int nodeId) {
+        Response response =
+                call(nodeId, new SyncPartitions(ledger.getEpoch(), List.of(-1, PARTITION, PARTITION, 1 << 20)));
+        return ((Response.Inventory) response).partitions();
+    }
+}
