@@ -8,6 +8,7 @@ import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Table;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,12 +35,13 @@ public final class HistoryCommand implements Runnable {
 
     @Override
     public void run() {
-        AdminResponse<History> response = connection.callAdmin(client -> {
-            long firstEpoch = afterEpoch != null
-                    ? afterEpoch
-                    : Math.max(0, Objects.requireNonNullElse(client.getStatus().epoch(), 0L) - limit);
-            return client.requestHistory(firstEpoch, limit);
-        });
+        AdminResponse<History> response = connection.callAdmin(client -> client.requestHistory(
+                afterEpoch != null
+                        ? afterEpoch
+                        : findStartEpoch(
+                                Objects.requireNonNullElse(client.getStatus().epoch(), 0L) - limit,
+                                epoch -> client.listHistory(epoch, limit).size() == limit),
+                limit));
         output.printResponse(response, history -> {
             Table table = new Table("EPOCH", "TIME", "TYPE", "NODES", "OPERATOR", "REASON");
             for (HistoryEntry entry : history.entries()) {
@@ -53,5 +55,19 @@ public final class HistoryCommand implements Runnable {
             }
             return table.formatRows();
         });
+    }
+
+    /** Returns the highest epoch up to {@code maxEpoch} that a full page follows, or 0. A recovery leaves a gap in the epochs. */
+    static long findStartEpoch(long maxEpoch, LongPredicate hasFullPage) {
+        long low = 0;
+        long high = maxEpoch;
+        for (long epoch = high; low < high; epoch = (low + high + 1) / 2) {
+            if (hasFullPage.test(epoch)) {
+                low = epoch;
+            } else {
+                high = epoch - 1;
+            }
+        }
+        return low;
     }
 }

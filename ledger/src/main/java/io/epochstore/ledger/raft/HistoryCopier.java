@@ -9,11 +9,12 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the history that a snapshot skipped from the other members. Thread-safe; its methods block. */
+/** Copies the history that a snapshot skipped, or that is damaged, from the other members. Thread-safe; its methods block. */
 final class HistoryCopier {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration VERIFICATION_INTERVAL = Duration.ofDays(1);
 
     private final RatisReplica replica;
     private final MemberClient client;
@@ -27,7 +28,12 @@ final class HistoryCopier {
 
     /** Completes the archive now, and after every snapshot from a leader. Never returns. */
     void maintainArchive() throws InterruptedException {
+        long nextVerificationNanos = System.nanoTime();
         while (true) {
+            if (System.nanoTime() - nextVerificationNanos >= 0) {
+                archive.verifyChunks();
+                nextVerificationNanos = System.nanoTime() + VERIFICATION_INTERVAL.toNanos();
+            }
             completeArchive();
             Thread.sleep(isArchiveComplete() ? POLL_INTERVAL : RETRY_INTERVAL);
         }

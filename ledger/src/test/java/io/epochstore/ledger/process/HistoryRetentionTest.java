@@ -3,9 +3,13 @@ package io.epochstore.ledger.process;
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.ledger.raft.storage.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -26,12 +30,12 @@ class HistoryRetentionTest {
     void removesNoMemberUntilTheOthersHaveCopiedItsHistory() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.advanceEpochs(ledger.findLeader(1), EPOCH_COUNT);
-            ledger.waitUntilReady(1, 2, 3);
-            moveChunks(ledger, FIRST_CHUNK, "unreadable");
             ledger.startMembers(4, 5, 6);
             String replacement = "{'add': ['%s', '%s', '%s'], 'remove': ['ledger-1', 'ledger-2', 'ledger-3']}"
                     .formatted(ledger.getAddress(4), ledger.getAddress(5), ledger.getAddress(6));
             for (int member = 4; member <= 6; member++) {
+                // No file can replace a directory.
+                Files.createDirectory(ledger.getDirectory(member).resolve(FIRST_CHUNK));
                 ledger.sendChange(
                                 1, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(member)))
                         .requireStatus(200);
@@ -45,20 +49,42 @@ class HistoryRetentionTest {
                     .contains("copied the whole history");
 
             // Neither a restart nor a read of the history prompts this copy.
-            moveChunks(ledger, "unreadable", FIRST_CHUNK);
+            for (int member = 4; member <= 6; member++) {
+                Files.delete(ledger.getDirectory(member).resolve(FIRST_CHUNK));
+            }
             waitUntil(() ->
-                    assertThat(ledger.getDirectory(4).resolve(FIRST_CHUNK)).exists());
+                    assertThat(ledger.getDirectory(4).resolve(FIRST_CHUNK)).isRegularFile());
             ledger.sendChange(4, "POST", "/v1/ledger/members", replacement).requireStatus(200);
             assertThat(ledger.awaitFresh(5, "/v1/history?limit=100000").findValues("epoch"))
                     .hasSize((int) ledger.getEpoch(5));
         }
     }
 
-    private static void moveChunks(TestLedger ledger, String source, String target) throws IOException {
-        for (int member = 1; member <= 3; member++) {
-            Path memberDirectory = ledger.getDirectory(member);
-            waitUntil(() -> assertThat(memberDirectory.resolve(source)).exists());
-            Files.move(memberDirectory.resolve(source), memberDirectory.resolve(target));
+    @Test
+    void replacesADamagedChunkAndKeepsAllEntriesOfABackup() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNode("node-1");
+            ledger.advanceEpochs(ledger.findLeader(1), 4200);
+            Path backup = ledger.saveBackup(1);
+            ledger.stopMembers(1);
+            Path chunk = ledger.getDirectory(1).resolve(FIRST_CHUNK);
+            byte[] intactBytes = Files.readAllBytes(chunk);
+            Files.write(chunk, Arrays.copyOf(intactBytes, 100));
+
+            ledger.startMembers(1);
+            waitUntil(() -> assertThat(chunk).hasBinaryContent(intactBytes));
+
+            ledger.stopMembers(1, 2, 3);
+            LedgerProcess.recoverDirectory(ledger.getConfig(4), backup, List.of(), Set.of());
+            ledger.startMembers(4);
+            ledger.advanceEpochs(4, 10);
+            assertThat(ledger.awaitFresh(4, "/v1/history?limit=1")
+                            .at("/entries/0/epoch")
+                            .asLong())
+                    .isEqualTo(StateFile.readState(backup)
+                            .recentHistory()
+                            .getFirst()
+                            .epoch());
         }
     }
 }

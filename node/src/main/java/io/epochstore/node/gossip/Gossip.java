@@ -40,7 +40,7 @@ public final class Gossip implements Suspicion {
     private static final long DECISION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final UUID clusterId;
-    private final String nodeName;
+    private final UUID storeId;
     private final EventLoop loop;
     private final DatagramTransport transport;
     private final PeerTable peers;
@@ -56,9 +56,9 @@ public final class Gossip implements Suspicion {
     private int periodsUntilProbe;
     private int periodsUntilRecheck;
 
-    public Gossip(UUID clusterId, String nodeName, EventLoop loop, DatagramTransport transport) {
+    public Gossip(UUID clusterId, UUID storeId, EventLoop loop, DatagramTransport transport) {
         this.clusterId = clusterId;
-        this.nodeName = nodeName;
+        this.storeId = storeId;
         this.loop = loop;
         this.transport = transport;
         this.peers = new PeerTable(loop);
@@ -73,7 +73,7 @@ public final class Gossip implements Suspicion {
         loop.schedule(loop.getRandom().nextLong(PERIOD_NANOS), this::runPeriod);
     }
 
-    /** Takes the members from {@code map}. The node is silent until a map lists it. */
+    /** Takes the members from {@code map}. The node is silent until a map lists its directory, since a name can be reused. */
     public void adoptMap(ClusterMap map) {
         clusterVersion = Math.min(map.clusterVersion(), ProcessVersion.CURRENT.maxVersion());
         downTimeoutNanos = map.settings().getValue(Setting.DOWN_TIMEOUT);
@@ -81,7 +81,10 @@ public final class Gossip implements Suspicion {
             return;
         }
         members = map.nodes();
-        NodeInfo self = map.findNode(nodeName);
+        NodeInfo self = members.stream()
+                .filter(node -> node.storeId().equals(storeId))
+                .findFirst()
+                .orElse(null);
         ownId = self == null || self.state() == NodeState.RETIRED ? NO_NODE_ID : self.id();
         List<NodeInfo> otherNodes = members.stream()
                 .filter(node -> ownId != NO_NODE_ID && node.id() != ownId && node.state() != NodeState.RETIRED)

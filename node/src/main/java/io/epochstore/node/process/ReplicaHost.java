@@ -61,8 +61,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             Consumer<StopCause> fatalErrorHandler) {
         loop.execute(() -> {
             var socket = new ProbeSocket(datagrams);
-            Gossip gossip =
-                    new Gossip(config.clusterId(), config.profile().endpoint().name(), loop, socket);
+            Gossip gossip = new Gossip(config.clusterId(), store.getStoreId(), loop, socket);
             StorageNode node = new StorageNode(config, loop, transport, socket, store, gossip);
             node.setFatalErrorHandler(fatalErrorHandler);
             node.addMapListener(gossip::adoptMap);

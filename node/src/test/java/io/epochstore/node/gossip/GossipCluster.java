@@ -11,6 +11,7 @@ import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -44,8 +45,8 @@ final class GossipCluster {
     void startNode(int nodeId, UUID clusterId) {
         loops[nodeId] = scheduler.createLoop();
         Endpoint endpoint = getEndpoint(nodeId);
-        gossips[nodeId] =
-                new Gossip(clusterId, endpoint.name(), loops[nodeId], network.attach(endpoint, loops[nodeId]));
+        gossips[nodeId] = new Gossip(
+                clusterId, nodes.get(nodeId).storeId(), loops[nodeId], network.attach(endpoint, loops[nodeId]));
         gossips[nodeId].adoptMap(createMap(nodes));
         gossips[nodeId].start(() -> !unhealthyDiskIds.contains(nodeId));
     }
@@ -54,6 +55,16 @@ final class GossipCluster {
         ClusterMap map =
                 createMap(nodes.stream().filter(node -> node.id() != nodeId).toList());
         Arrays.stream(gossips).forEach(gossip -> gossip.adoptMap(map));
+    }
+
+    /** Gives the node a map in which another directory, at another address, has its name. */
+    void reuseName(int nodeId) {
+        String name = nodes.get(nodeId).name();
+        NodeProfile profile = new NodeProfile(new Endpoint(name, "replacement", 1), "", "rack", "replacement", 1);
+        List<NodeInfo> newNodes = new ArrayList<>(nodes);
+        newNodes.remove(nodeId);
+        newNodes.add(new NodeInfo(nodes.size(), profile, new UUID(1, 0), 1, 1, NodeState.ACTIVE, NodeHealth.UP, 0));
+        gossips[nodeId].adoptMap(createMap(newNodes));
     }
 
     Endpoint getEndpoint(int nodeId) {

@@ -47,6 +47,16 @@ class GossipTest {
     }
 
     @Test
+    void retiredDirectorySuspectsNoPeerAfterItsNameIsReused() {
+        GossipCluster cluster = new GossipCluster(3);
+
+        cluster.reuseName(0);
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.countSuspecters(1) + cluster.countSuspecters(2)).isZero();
+    }
+
+    @Test
     void pausedNodeRefutesAndAccusesNoPeer() {
         GossipCluster cluster = new GossipCluster(40);
         for (int round = 0; round < 5; round++) {

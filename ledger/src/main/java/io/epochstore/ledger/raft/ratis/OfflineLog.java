@@ -57,9 +57,14 @@ public final class OfflineLog implements Closeable {
         return new EntryId(term, epoch * INDEXES_PER_EPOCH);
     }
 
-    /** Returns at least the first epoch of every recovery that has left {@code mark}, or a lower one. */
+    /** Returns at least the first epoch of the latest recovery that {@code mark} includes. */
     public static long getRecoveredEpoch(HighWaterMark mark) {
         return mark.entryIndex() / INDEXES_PER_EPOCH;
+    }
+
+    /** Whether {@code applied} is the snapshot that a recovery wrote. */
+    static boolean isFirstState(AppliedState applied) {
+        return applied.entry().index() == applied.state().getEpoch() * INDEXES_PER_EPOCH;
     }
 
     /** Creates the Raft storage of a ledger that starts with {@code state} at {@code entry}. */

@@ -21,9 +21,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -43,6 +46,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.AtomicRaftStorage;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,7 @@ public final class RatisReplica implements Closeable {
     }
 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
     private final Voter self;
     private final RaftGroupId groupId;
@@ -95,6 +100,10 @@ public final class RatisReplica implements Closeable {
         division = server.getDivision(groupId);
         ElectionTimeouts.installInto(division, rpc::getRoundTrip);
         ElectionAdapter.installInto(division);
+        AtomicRaftStorage.installInto(
+                division,
+                storageDirectory.resolve(identity.clusterId().toString()),
+                failure -> stateMachine.notifyLogFailed(failure, null));
     }
 
     /** Loads the snapshot and the log. */
@@ -109,11 +118,17 @@ public final class RatisReplica implements Closeable {
             }
             throw new IOException(describeDamage(cause.getMessage()), e);
         }
-        OrderedMetadataFile.installInto(division);
         isLogOpen = true;
         long firstIndex = division.getRaftLog().getStartIndex();
         if (firstIndex > getApplied().entry().index() + 1) {
             throw new IOException(describeDamage("no snapshot precedes the log's first index=" + firstIndex));
+        }
+        // Ratis would fall back to the founders, who are the voters only until the first entry.
+        AppliedState applied = getApplied();
+        if (division.getRaftConf().getLogEntryIndex() < 0
+                && applied.entry().index() >= 0
+                && !OfflineLog.isFirstState(applied)) {
+            throw new IOException(describeDamage("raft-meta.conf, which names the voters, is missing"));
         }
     }
 
@@ -277,8 +292,21 @@ public final class RatisReplica implements Closeable {
 
     @Override
     public void close() throws IOException {
-        server.close();
-        proposer.shutdown();
+        // Ratis waits until it has applied every committed entry, even if it has failed to write one.
+        FutureTask<Boolean> closing = new FutureTask<>(() -> {
+            server.close();
+            return true;
+        });
+        Thread.ofPlatform().name("raft-closer").daemon().start(closing);
+        try {
+            closing.get(CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("the Raft server has not closed: " + e, e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            proposer.shutdown();
+        }
     }
 
     private CompletableFuture<CommandResult> appendCommand(CommandEntry entry, @Nullable String obstacle) {
@@ -325,7 +353,7 @@ public final class RatisReplica implements Closeable {
     }
 
     private static String describeDamage(@Nullable String cause) {
-        return "cannot load the Raft log (%s); if the other members have a majority, empty the data directory and start again"
+        return "cannot load the Raft log (%s); free space if the disk is full, or else, if the other members have a majority, empty the data directory and start again"
                 .formatted(cause);
     }
 }

@@ -12,6 +12,7 @@ import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -112,8 +113,11 @@ public final class RatisStateMachine extends BaseStateMachine {
         EntryId entry = snapshot.entry();
         Path file = directory.resolve(SimpleStateMachineStorage.getSnapshotFileName(entry.term(), entry.index()));
         StateFile.writeState(file, snapshot.state());
-        FileInfo fileInfo = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
-        RecordFile.syncPath(directory);
+        FileInfo fileInfo = new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile()));
+        // On a full disk Ratis would leave an empty digest file, and then ignore every snapshot.
+        String digestLine = fileInfo.getFileDigest() + " *" + file.getFileName() + "\n";
+        RecordFile.replaceFile(
+                MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), digestLine.getBytes(StandardCharsets.UTF_8));
         return new SingleFileSnapshotInfo(fileInfo, entry.term(), entry.index());
     }
 

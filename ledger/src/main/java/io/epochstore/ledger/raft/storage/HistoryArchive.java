@@ -16,10 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The history that the replicated state no longer holds, in immutable files of {@link #CHUNK_EPOCHS} epochs. Thread-safe.
@@ -30,6 +34,7 @@ import java.util.stream.Stream;
 public final class HistoryArchive {
     static final int CHUNK_EPOCHS = 1024;
 
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryArchive.class);
     private static final RecordFile<HistoryChunk> FORMAT =
             new RecordFile<>("ledger history file", 0x45534c48, HistoryChunk.class);
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,15})\\.history");
@@ -37,6 +42,10 @@ public final class HistoryArchive {
 
     private final Path directory;
     private final NavigableSet<Long> chunkNumbers = new ConcurrentSkipListSet<>();
+
+    /** Those of {@link #chunkNumbers} whose last read failed. They stay listed, so that a read of the history skips none. */
+    private final Set<Long> damagedNumbers = ConcurrentHashMap.newKeySet();
+
     private volatile int clusterVersion;
 
     public HistoryArchive(Path directory) throws IOException {
@@ -57,10 +66,11 @@ public final class HistoryArchive {
         }
     }
 
-    /** Copies every chunk unchanged, and so in its own version. */
+    /** Copies every intact chunk unchanged, and so in its own version. */
     public void copyChunks(Path targetDirectory) throws IOException {
         Files.createDirectories(targetDirectory);
-        for (long number : chunkNumbers) {
+        verifyChunks();
+        for (long number : listChunkNumbers()) {
             Files.copy(
                     getFile(number),
                     targetDirectory.resolve(getFile(number).getFileName()),
@@ -112,17 +122,18 @@ public final class HistoryArchive {
                 .toList();
     }
 
-    /** Whether every epoch before {@code window} is on disk. */
+    /** Whether every epoch before {@code window} is on disk, and no chunk is known to be damaged. */
     public boolean isComplete(List<HistoryEntry> window) {
         long lastNumber =
                 window.isEmpty() ? -1 : getChunkNumber(window.getFirst().epoch() - 1);
-        return chunkNumbers.headSet(lastNumber, true).size() == lastNumber + 1;
+        return damagedNumbers.isEmpty()
+                && chunkNumbers.headSet(lastNumber, true).size() == lastNumber + 1;
     }
 
     /** Copies the chunks that {@code member} has and this archive lacks. */
     public void copyMissingChunks(MemberClient client, MemberAddress member) throws IOException {
         for (long number : fetchChunkNumbers(client, member)) {
-            if (!chunkNumbers.contains(number)) {
+            if (!chunkNumbers.contains(number) || damagedNumbers.contains(number)) {
                 MemberRequest request = new MemberRequest.ReadHistoryChunk(number);
                 writeChunk(number, client.callMember(member, request, HistoryChunk.class, CALL_TIMEOUT));
             }
@@ -136,16 +147,39 @@ public final class HistoryArchive {
     }
 
     public List<Long> listChunkNumbers() {
-        return List.copyOf(chunkNumbers);
+        return chunkNumbers.stream()
+                .filter(number -> !damagedNumbers.contains(number))
+                .toList();
     }
 
     public HistoryChunk readChunk(long number) throws IOException {
-        return FORMAT.readRecord(getFile(number));
+        try {
+            HistoryChunk chunk = FORMAT.readRecord(getFile(number));
+            damagedNumbers.remove(number);
+            return chunk;
+        } catch (IOException e) {
+            if (chunkNumbers.contains(number)) {
+                damagedNumbers.add(number);
+            }
+            throw e;
+        }
+    }
+
+    /** Reads every chunk, so that the damaged ones count as missing. */
+    public void verifyChunks() {
+        for (long number : chunkNumbers) {
+            try {
+                readChunk(number);
+            } catch (IOException e) {
+                LOG.warn("cannot read the history from epoch={}: {}", number * CHUNK_EPOCHS + 1, e.toString());
+            }
+        }
     }
 
     private synchronized void writeChunk(long number, HistoryChunk chunk) throws IOException {
         FORMAT.writeRecord(getFile(number), chunk, clusterVersion);
         chunkNumbers.add(number);
+        damagedNumbers.remove(number);
     }
 
     private Path getFile(long number) {

@@ -53,8 +53,13 @@ public record RecordFile<T>(String description, int magicNumber, Class<T> type) 
 
     /** Replaces {@code file} atomically and durably. */
     public void writeRecord(Path file, T value, int clusterVersion) throws IOException {
+        replaceFile(file, encodeRecord(value, clusterVersion));
+    }
+
+    /** Replaces {@code file} atomically and durably. A failure leaves it unchanged. */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
         Path temporaryFile = file.resolveSibling(TEMPORARY_FILE);
-        Files.write(temporaryFile, encodeRecord(value, clusterVersion));
+        Files.write(temporaryFile, content);
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(Objects.requireNonNull(file.toAbsolutePath().getParent()));

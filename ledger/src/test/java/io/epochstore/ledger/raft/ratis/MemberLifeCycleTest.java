@@ -279,6 +279,53 @@ class MemberLifeCycleTest {
         }
     }
 
+    /** Every write to /dev/full fails as on a full disk. */
+    @Test
+    void keepsItsTermAndStopsIfItCannotStoreAVote() throws IOException {
+        Path metadataFile = getGroupDirectory().resolve("current/raft-meta");
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getApplied().entry().index() == 0);
+            for (String temporaryName : List.of("raft-meta.tmp", "incomplete.tmp")) {
+                Files.createSymbolicLink(metadataFile.resolveSibling(temporaryName), Path.of("/dev/full"));
+            }
+
+            assertThatThrownBy(() -> requestVote(replica, leader, 1)).isInstanceOf(IOException.class);
+
+            assertThat(metadataFile).isRegularFile().content().contains("term=" + TERM);
+            assertThat(failure).isDone();
+        }
+    }
+
+    @Test
+    void refusesToStartWithASnapshotButWithoutItsVoters() throws IOException {
+        startFollower(List.of(leader, member)).close();
+        RatisStateMachine.writeSnapshot(
+                getGroupDirectory().resolve("sm"),
+                new RatisStateMachine.AppliedState(new EntryId(TERM, 100), LedgerState.EMPTY));
+        Files.delete(getGroupDirectory().resolve("current/raft-meta.conf"));
+
+        try (RatisReplica replica = createReplica()) {
+            assertThatThrownBy(replica::start).hasMessageContaining("raft-meta.conf");
+        }
+    }
+
+    @Test
+    void abandonsACloseThatWaitsForAnEntryToBeApplied() throws Exception {
+        application = new CompletableFuture<>();
+        RatisReplica replica = startFollower(List.of(leader, member));
+        Thread updater = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().contains(groupId + "-StateMachineUpdater"))
+                .findFirst()
+                .orElseThrow();
+        try {
+            assertThatThrownBy(replica::close).hasMessageContaining("has not closed");
+        } finally {
+            application.complete(null);
+            updater.join();
+        }
+    }
+
     /** During an admission, the member would otherwise fail each summary of its log and wait for ever. */
     @Test
     void stopsAtAnEntryThatItCannotDecode() throws IOException {

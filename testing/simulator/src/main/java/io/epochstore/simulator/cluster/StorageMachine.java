@@ -143,7 +143,7 @@ public final class StorageMachine {
         }
         SimulatedTransport transport = environment.network.attach(getEndpoint(), loop);
         var socket = new ProbeSocket(transport);
-        Gossip gossip = new Gossip(config.clusterId(), getName(), loop, socket);
+        Gossip gossip = new Gossip(config.clusterId(), store.getStoreId(), loop, socket);
         StorageNode node = new StorageNode(
                 new NodeConfig(
                         config.clusterId(), config.profile(), config.ledgerSeeds(), config.cacheBytes(), release),
