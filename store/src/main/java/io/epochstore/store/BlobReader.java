@@ -79,8 +79,8 @@ final class BlobReader {
         return file != null && file.isDeleted();
     }
 
-    /** Reads a range within the blob, and at least one record. */
-    void readOnPool(RangeRead read, Consumer<ReadResult> callback) {
+    /** Reads a range within the blob, and at least one record. The result is in memory unless {@code allowsFileRange}. */
+    void readOnPool(RangeRead read, boolean allowsFileRange, Consumer<ReadResult> callback) {
         long nowNanos = context.loop().readNanos();
         if (context.tasks().isClosing()) {
             callback.accept(ReadResult.Miss.UNAVAILABLE);
@@ -108,7 +108,9 @@ final class BlobReader {
                         read.length() > Limits.MAX_INLINE_BYTES
                                 ? context.executors().bulkRead()
                                 : context.executors().read(),
-                        () -> handle == null ? openAndRead(read) : new Outcome(readRange(handle.file, read), null),
+                        () -> handle == null
+                                ? openAndRead(read, allowsFileRange)
+                                : new Outcome(readRange(handle.file, read, allowsFileRange), null),
                         outcome -> {
                             release.run();
                             completeRead(read, outcome, callback);
@@ -140,7 +142,8 @@ final class BlobReader {
         }
         byte[] bytes = length == 0 ? new byte[0] : readCachedBlob(copy);
         if (bytes == null) {
-            readOnPool(new RangeRead(copy, offset, length, shouldVerify), callback);
+            readOnPool(
+                    new RangeRead(copy, offset, length, shouldVerify), usesVerifiedRanges || !shouldVerify, callback);
         } else {
             Payload content = new Payload(RangeRead.sliceBytes(bytes, (int) offset, length));
             callback.accept(new ReadResult.Found(copy.size(), null, content));
@@ -184,11 +187,11 @@ final class BlobReader {
         }
     }
 
-    private Outcome openAndRead(RangeRead read) throws IOException {
+    private Outcome openAndRead(RangeRead read, boolean allowsFileRange) throws IOException {
         DiskFile file = context.disk().openFile(read.copy().getFileName());
         DiskFile retainedFile = null;
         try {
-            ReadResult.Found found = readRange(file, read);
+            ReadResult.Found found = readRange(file, read, allowsFileRange);
             retainedFile = read.copy().hasOwnFile() ? null : file;
             return new Outcome(found, retainedFile);
         } finally {
@@ -198,9 +201,9 @@ final class BlobReader {
         }
     }
 
-    private ReadResult.@Nullable Found readRange(DiskFile file, RangeRead read) throws IOException {
-        ReadResult.Found range =
-                usesVerifiedRanges || !read.shouldVerify() ? read.findFileRange(context.format(), file) : null;
+    private ReadResult.@Nullable Found readRange(DiskFile file, RangeRead read, boolean allowsFileRange)
+            throws IOException {
+        ReadResult.Found range = allowsFileRange ? read.findFileRange(context.format(), file) : null;
         return range != null ? range : read.readContent(context.format(), file);
     }
 }

@@ -79,6 +79,9 @@ public interface BlobStore {
      */
     void verifyBlob(Digest digest, Consumer<CopyState> callback);
 
+    /** As {@link #verifyBlob}, but reads the device even if the copy is in the page cache. */
+    void verifyBlobOnDevice(Digest digest, Consumer<CopyState> callback);
+
     /**
      * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.
      * The append is ordered at this call. It succeeds once a copy is durable and in the digest log; an existing

@@ -31,6 +31,8 @@ final class BlobVerifier {
         @Nullable
         Request successor;
 
+        boolean bypassesCache;
+
         Request(Copy copy) {
             this.copy = copy;
         }
@@ -53,6 +55,10 @@ final class BlobVerifier {
 
     /** As {@link BlobStore#verifyBlob}, but ignores pending writes. */
     void verifyBlob(Digest digest, Consumer<CopyState> callback) {
+        verifyBlob(digest, false, callback);
+    }
+
+    void verifyBlob(Digest digest, boolean bypassesCache, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
         if (copy == null
                 || callbackCount >= MAX_CALLBACK_COUNT
@@ -60,7 +66,9 @@ final class BlobVerifier {
             callback.accept(copy == null ? CopyState.ABSENT : CopyState.PENDING);
             return;
         }
-        getUnstartedRequest(copy).callbacks.add(callback);
+        Request request = getUnstartedRequest(copy);
+        request.bypassesCache |= bypassesCache;
+        request.callbacks.add(callback);
         callbackCount++;
         startReads();
     }
@@ -136,7 +144,7 @@ final class BlobVerifier {
 
     private Verification getOrCreateVerification(Request request) {
         if (request.verification == null) {
-            request.verification = new Verification(context, request.copy);
+            request.verification = new Verification(context, request.copy, request.bypassesCache);
         }
         return request.verification;
     }
@@ -150,7 +158,7 @@ final class BlobVerifier {
         callbackCount -= request.callbacks.size();
         for (Consumer<CopyState> callback : request.callbacks) {
             if (state == null) {
-                verifyBlob(request.copy.digest(), callback);
+                verifyBlob(request.copy.digest(), request.bypassesCache, callback);
             } else {
                 callback.accept(state);
             }

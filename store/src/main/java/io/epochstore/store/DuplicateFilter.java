@@ -47,7 +47,7 @@ final class DuplicateFilter {
         }
         long readId = ++lastReadId;
         runningReadIds.add(readId);
-        reader.readOnPool(new RangeRead(copy, 0, (int) copy.size(), true), result -> {
+        reader.readOnPool(new RangeRead(copy, 0, (int) copy.size(), true), false, result -> {
             if (result == ReadResult.Miss.OVERLOADED) {
                 callback.accept(WriteResult.OVERLOADED);
             } else if (result == ReadResult.Miss.UNAVAILABLE) {
@@ -93,9 +93,8 @@ final class DuplicateFilter {
         commits.submitWrite(new Write(digest, content.getLength(), append), callback);
     }
 
-    /** Compares checksums, since that is all that a file range offers. */
     private static boolean matchesContent(ReadResult result, Payload content) {
         return result instanceof ReadResult.Found found
-                && found.payload().computeChecksum() == content.computeChecksum();
+                && Arrays.equals(found.payload().toArray(), content.toArray());
     }
 }

@@ -14,6 +14,13 @@ final class Scrubber {
     private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The copies of {@code partition} up to {@code sequence} are verified in this pass, as are the partitions before it. */
+    record Position(int partition, long sequence) {
+        static final Position START = new Position(0, 0);
+    }
+
     private final StoreContext context;
     private final BlobVerifier verifier;
     private long bytesPerSecond;
@@ -22,15 +29,30 @@ final class Scrubber {
     private long lastSequence;
     private boolean isBetweenPasses;
     private long verifiedBytes;
+    private Position position;
+    private Position savedPosition;
+    private long lastSaveNanos;
 
-    Scrubber(StoreContext context, BlobVerifier verifier, int partition) {
+    Scrubber(StoreContext context, BlobVerifier verifier, Position position) {
         this.context = context;
         this.verifier = verifier;
-        this.partition = partition;
+        this.position = position;
+        savedPosition = position;
+        partition = position.partition();
+        lastSequence = position.sequence();
     }
 
-    int getPartition() {
-        return partition;
+    Position getPosition() {
+        return position;
+    }
+
+    /** Has the next checkpoint saved if the position has changed. A store without writes would save none. */
+    void savePosition() {
+        lastSaveNanos = context.loop().readNanos();
+        if (!position.equals(savedPosition)) {
+            savedPosition = position;
+            context.index().raiseVersion();
+        }
     }
 
     StoreActivity.Scrub computeProgress() {
@@ -54,6 +76,7 @@ final class Scrubber {
         this.bytesPerSecond = bytesPerSecond;
         if (!isRunning) {
             isRunning = true;
+            lastSaveNanos = context.loop().readNanos();
             runStep(List.of());
         }
     }
@@ -67,6 +90,7 @@ final class Scrubber {
         List<Verification> verifications = unfinished.isEmpty() ? beginNextVerifications() : unfinished;
         isBetweenPasses = verifications.isEmpty();
         if (isBetweenPasses) {
+            position = Position.START;
             context.loop().schedule(PASS_INTERVAL_NANOS, () -> runStep(List.of()));
             return;
         }
@@ -92,6 +116,10 @@ final class Scrubber {
         List<Verification> unfinished = verifications.stream()
                 .filter(verification -> !verification.isDone())
                 .toList();
+        position = unfinished.isEmpty() ? new Position(partition, lastSequence) : position;
+        if (context.loop().readNanos() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
+            savePosition();
+        }
         context.loop().schedule(delayNanos, () -> runStep(unfinished));
     }
 
@@ -108,7 +136,7 @@ final class Scrubber {
                 if (remainingBytes <= 0) {
                     return verifications;
                 } else if (copy != null) {
-                    verifications.add(new Verification(context, copy));
+                    verifications.add(new Verification(context, copy, true));
                     lastSequence = copy.sequence();
                     remainingBytes -= Verification.getChargeBytes(copy);
                 }

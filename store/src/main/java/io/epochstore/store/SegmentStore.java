@@ -98,7 +98,12 @@ public final class SegmentStore implements BlobStore {
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new SegmentHandles(context);
         verifier = new BlobVerifier(context, declarations);
-        scrubber = new Scrubber(context, verifier, checkpoint == null ? 0 : checkpoint.scrubPartition());
+        scrubber = new Scrubber(
+                context,
+                verifier,
+                checkpoint == null
+                        ? Scrubber.Position.START
+                        : new Scrubber.Position(checkpoint.scrubPartition(), checkpoint.scrubSequence()));
         reader = new BlobReader(context, handles, verifier);
         duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
         lockRecord = new LockRecord(context);
@@ -137,6 +142,7 @@ public final class SegmentStore implements BlobStore {
             List.copyOf(openUploads).forEach(LargeUpload::abort);
             commits.close();
             handles.evictAll();
+            scrubber.savePosition();
             checkpointSaver.requestSave();
             metadataSaver.requestSave();
             tasks.drain(callback);
@@ -254,7 +260,16 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void verifyBlob(Digest digest, Consumer<CopyState> callback) {
-        verifier.verifyBlob(digest, state -> {
+        verifyCopy(digest, false, callback);
+    }
+
+    @Override
+    public void verifyBlobOnDevice(Digest digest, Consumer<CopyState> callback) {
+        verifyCopy(digest, true, callback);
+    }
+
+    private void verifyCopy(Digest digest, boolean bypassesCache, Consumer<CopyState> callback) {
+        verifier.verifyBlob(digest, bypassesCache, state -> {
             if (state == CopyState.DURABLE) {
                 declarations.awaitExemptions(
                         result -> callback.accept(result == WriteResult.OK ? getCopyState(digest) : CopyState.PENDING));
@@ -437,8 +452,12 @@ public final class SegmentStore implements BlobStore {
     }
 
     private Supplier<byte[]> captureCheckpoint() {
+        Scrubber.Position scrubPosition = scrubber.getPosition();
         Checkpoint checkpoint = index.createCheckpoint(
-                scrubber.getPartition(), declarations.getAppliedEpoch(), declarations.captureSequences());
+                scrubPosition.partition(),
+                scrubPosition.sequence(),
+                declarations.getAppliedEpoch(),
+                declarations.captureSequences());
         int formatVersion = identitySaver.getFormatVersion();
         return () -> checkpoint.encode(formatVersion);
     }

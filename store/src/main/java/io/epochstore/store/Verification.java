@@ -29,6 +29,7 @@ final class Verification {
     private final StoreContext context;
     private final MessageDigest hasher = Digest.createHasher();
     private final boolean wasDamaged;
+    private final boolean bypassesCache;
     private int chunkIndex;
 
     /** The chunk that failed last is read first, so that lasting damage to a large blob costs one read to confirm. */
@@ -37,10 +38,12 @@ final class Verification {
     private @Nullable CopyState result;
     private String cause = StoreContext.INVALID_RECORD;
 
-    Verification(StoreContext context, Copy copy) {
+    /** A damaged copy is read from the device even without {@code bypassesCache}, since intact cached pages must not clear it. */
+    Verification(StoreContext context, Copy copy, boolean bypassesCache) {
         this.context = context;
         this.copy = copy;
         wasDamaged = context.index().isDamaged(copy);
+        this.bypassesCache = bypassesCache || wasDamaged;
         chunkIndex = wasDamaged ? context.index().getDamagedChunkIndex(copy) : 0;
         isRetryingChunk = chunkIndex > 0;
     }
@@ -61,6 +64,9 @@ final class Verification {
                         verification -> verification.copy.getFileName(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((fileName, fileVerifications) -> {
                     try (DiskFile file = disk.openFile(fileName)) {
+                        if (fileVerifications.stream().anyMatch(verification -> verification.bypassesCache)) {
+                            file.bypassCache();
+                        }
                         fileVerifications.forEach(verification -> verification.verifyNextChunk(file));
                     } catch (IOException e) {
                         fileVerifications.forEach(verification -> verification.recordFailure(e));

@@ -9,6 +9,7 @@ import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk.RecordPart;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,20 @@ final class DuplicateWriteTest {
     private static final int LARGE_SIZE = 2 * Limits.CHUNK_BYTES + 1;
 
     private final StoreFixture fixture = new StoreFixture(1, StoreFixture.TINY);
+
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, Limits.CHUNK_BYTES})
+    void replacesCorruptCopyWithMatchingChecksum(int size) {
+        TestBlob blob = fixture.storeBlob(size);
+        String fileName = fixture.listFilesWithBlob(blob).getFirst();
+        // Adding the generator polynomial leaves a CRC32C unchanged.
+        BitSet.valueOf(new long[] {0x105EC76F1L}).stream()
+                .forEach(bitIndex -> fixture.disk.flipBit(fileName, 1000L * Byte.SIZE + bitIndex));
+
+        assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+
+        assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DURABLE);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100, Limits.CHUNK_BYTES, LARGE_SIZE})

@@ -23,6 +23,19 @@ final class LostRecordTest {
 
     private final StoreFixture fixture = new StoreFixture(1, StoreFixture.TINY);
 
+    @Test
+    void reportsLossOfCheckpointsOnlyOnceIfARecordIsCorrupt() throws IOException {
+        fixture.corruptBlob(fixture.storeBlobs(2, SIZE).getFirst(), RecordPart.CONTENT);
+        fixture.disk.deleteFile("checkpoint.0");
+        fixture.disk.deleteFile("checkpoint.1");
+        fixture.restart();
+        fixture.scheduler.runFor(Duration.ofMillis(100));
+
+        fixture.reopen();
+
+        assertThat(fixture.store.listLostPartitions()).isEmpty();
+    }
+
     @ParameterizedTest(name = "secondsBeforeKill={0}")
     @ValueSource(ints = {0, 2})
     void keepsLastRecordWithCorruptContentAsDamagedCopy(int secondsBeforeKill) throws IOException {

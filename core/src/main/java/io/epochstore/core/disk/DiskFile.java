@@ -61,6 +61,9 @@ public interface DiskFile extends Closeable {
     /** Deallocates a range, which then reads as zeros. Returns false if the file system cannot. */
     boolean punchHole(long position, long length) throws IOException;
 
+    /** Makes {@link #read} of this handle go to the device instead of the page cache, where the file system permits that. */
+    default void bypassCache() throws IOException {}
+
     /** Drops the clean cached pages, so that later reads show what the device holds. */
     void evictCache() throws IOException;
 }

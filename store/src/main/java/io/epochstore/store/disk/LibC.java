@@ -28,12 +28,12 @@ enum LibC {
     static final int EINVAL = 22;
     static final int EOPNOTSUPP = 95;
 
-    private static final int ENOENT = 2;
+    static final int ENOENT = 2;
     private static final int EINTR = 4;
-    private static final int ENFILE = 23;
-    private static final int EMFILE = 24;
-    private static final int ENOSPC = 28;
-    private static final int EDQUOT = 122;
+    static final int ENFILE = 23;
+    static final int EMFILE = 24;
+    static final int ENOSPC = 28;
+    static final int EDQUOT = 122;
     private static final Map<Integer, String> ERROR_TEXTS =
             Map.of(5, "input/output error", 13, "permission denied", 30, "read-only file system");
 

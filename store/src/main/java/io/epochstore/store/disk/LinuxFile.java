@@ -110,8 +110,10 @@ final class LinuxFile implements DiskFile {
 
     private volatile int descriptor;
 
-    /** The same file with {@code O_DIRECT}, opened by the first write that needs it. One thread writes at a time. */
+    /** The same file with {@code O_DIRECT}, opened by {@link #bypassCache} or the first write that needs it. One thread writes at a time. */
     private volatile int directDescriptor = NOT_OPENED;
+
+    private boolean bypassesCache;
 
     /** The same file for {@code sendfile}, opened for the first range. */
     private volatile @Nullable SharedChannel sharedChannel;
@@ -156,6 +158,9 @@ final class LinuxFile implements DiskFile {
     public void read(long position, byte[]... parts) throws IOException {
         var cursor = new PartCursor.Scatter(parts);
         long next = position;
+        if (bypassesCache) {
+            next = readDirect(cursor, next);
+        }
         while (cursor.getRemainingBytes() > READ_PIECE_BYTES && tryCopyCached(cursor, next, READ_PIECE_BYTES)) {
             next += READ_PIECE_BYTES;
         }
@@ -168,6 +173,40 @@ final class LinuxFile implements DiskFile {
             }
             cursor.copyNext(buffer, readCount);
             next += readCount;
+        }
+    }
+
+    @Override
+    public void bypassCache() throws IOException {
+        if (directDescriptor == NOT_OPENED) {
+            int result = reopenDirect(O_RDONLY_CLOEXEC);
+            directDescriptor =
+                    result == -LibC.EINVAL || result == -LibC.ENOENT ? UNUSABLE : LibC.OPEN.checkResult(result, path);
+        }
+        bypassesCache = directDescriptor >= 0;
+    }
+
+    /** Reads whole blocks, and returns the position reached. It stops at the file's end, or if the device needs another alignment. */
+    private long readDirect(PartCursor.Scatter cursor, long position) throws IOException {
+        MemorySegment buffer = DIRECT_BUFFERS.acquireBuffer();
+        try {
+            long next = position;
+            while (cursor.getRemainingBytes() > 0) {
+                int skippedBytes = (int) (next % BLOCK_BYTES);
+                long length = Math.min(
+                        DIRECT_UNIT_BYTES,
+                        (skippedBytes + cursor.getRemainingBytes() + BLOCK_BYTES - 1) & -BLOCK_BYTES);
+                int result = LibC.PREAD.call(directDescriptor, buffer.address(), length, next - skippedBytes, 0);
+                if (result == -LibC.EINVAL || LibC.PREAD.checkResult(result, path) <= skippedBytes) {
+                    break;
+                }
+                int byteCount = (int) Math.min(result - skippedBytes, cursor.getRemainingBytes());
+                cursor.copyNext(buffer.asSlice(skippedBytes), byteCount);
+                next += byteCount;
+            }
+            return next;
+        } finally {
+            DIRECT_BUFFERS.releaseBuffer(buffer, System.nanoTime());
         }
     }
 
@@ -300,13 +339,17 @@ final class LinuxFile implements DiskFile {
     /** Returns false if the file system has no direct I/O. */
     private boolean openDirectDescriptor() {
         if (directDescriptor == NOT_OPENED) {
-            // Not by its path, which may have been renamed.
-            try (Arena arena = Arena.ofConfined()) {
-                long link = arena.allocateFrom("/proc/self/fd/" + descriptor).address();
-                directDescriptor = Math.max(UNUSABLE, LibC.OPEN.call(link, O_RDWR_CLOEXEC | O_DIRECT, 0, 0, 0));
-            }
+            directDescriptor = Math.max(UNUSABLE, reopenDirect(O_RDWR_CLOEXEC));
         }
         return directDescriptor >= 0;
+    }
+
+    /** Returns the result of {@code open}. It does not use the path, which may have been renamed. */
+    private int reopenDirect(int flags) {
+        try (Arena arena = Arena.ofConfined()) {
+            long link = arena.allocateFrom("/proc/self/fd/" + descriptor).address();
+            return LibC.OPEN.call(link, flags | O_DIRECT, 0, 0, 0);
+        }
     }
 
     /** Writes whole blocks, and returns the position after them. */

@@ -33,10 +33,10 @@ final class PortableFile implements DiskFile {
     /** The JDK reports a full disk, and the limit of file descriptors, only in the message. */
     static IOException classifyFailure(IOException failure) {
         String message = String.valueOf(failure.getMessage());
-        if (message.contains("No space left") || message.contains("quota exceeded")) {
+        if (ErrnoMessages.isDiskFull(message)) {
             return new DiskFullException(message);
         }
-        return message.contains("Too many open files") ? new DescriptorLimitException(message) : failure;
+        return ErrnoMessages.isDescriptorLimit(message) ? new DescriptorLimitException(message) : failure;
     }
 
     @Override

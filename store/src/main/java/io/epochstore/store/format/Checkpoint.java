@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param sequenceLimit above the sequence of every blob that had been indexed
  * @param incarnations the incarnation of the log positions from each sequence onward
  * @param scrubPartition where the scrub continues
+ * @param scrubSequence the scrub has verified that partition's copies up to this sequence
  * @param declarationEpoch the declarations of lost digests up to this epoch have been applied
  * @param declaredSequences the sequence of each copy to which such a declaration applies
  */
@@ -26,6 +27,7 @@ public record Checkpoint(
         long sequenceLimit,
         NavigableMap<Long, Long> incarnations,
         int scrubPartition,
+        @Since(3) long scrubSequence,
         List<Partition> partitions,
         @Since(2) long declarationEpoch,
         @Since(2) NavigableMap<Digest, Long> declaredSequences) {
@@ -56,7 +58,7 @@ public record Checkpoint(
             List<Long> damagedSequences) {}
 
     public static Checkpoint createEmpty() {
-        return new Checkpoint(0, 1, new TreeMap<>(), 0, List.of(), 0, new TreeMap<>());
+        return new Checkpoint(0, 1, new TreeMap<>(), 0, 0, List.of(), 0, new TreeMap<>());
     }
 
     public static Checkpoint decode(byte[] bytes) {

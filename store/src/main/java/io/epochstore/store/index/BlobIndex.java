@@ -72,6 +72,11 @@ public final class BlobIndex {
         return version;
     }
 
+    /** Has the next checkpoint saved, for a change outside the index. */
+    public void raiseVersion() {
+        version++;
+    }
+
     public long getLastIncarnation() {
         Map.Entry<Long, Long> last = incarnations.lowerEntry(sequenceLimit);
         long lastIncarnation = last == null || sequenceLimit == 1 ? 0 : last.getValue();
@@ -313,7 +318,10 @@ public final class BlobIndex {
     }
 
     public Checkpoint createCheckpoint(
-            int scrubPartition, long declarationEpoch, NavigableMap<Digest, Long> declaredSequences) {
+            int scrubPartition,
+            long scrubSequence,
+            long declarationEpoch,
+            NavigableMap<Digest, Long> declaredSequences) {
         List<Checkpoint.Partition> states =
                 partitions.values().stream().map(Partition::createCheckpoint).toList();
         return new Checkpoint(
@@ -321,6 +329,7 @@ public final class BlobIndex {
                 sequenceLimit,
                 new TreeMap<>(incarnations),
                 scrubPartition,
+                scrubSequence,
                 states,
                 declarationEpoch,
                 declaredSequences);
@@ -363,6 +372,9 @@ public final class BlobIndex {
                     markDamaged(copy, 0);
                 }
             }
+        }
+        for (Copy copy : whole.unattributedTornCopies) {
+            getOrCreatePartition(getPartitionId(copy.digest())).removedSequences.add(copy.sequence());
         }
         whole.log.free();
     }

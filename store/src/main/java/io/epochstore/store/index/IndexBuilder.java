@@ -166,6 +166,9 @@ public final class IndexBuilder {
             if (condition == Condition.TORN) {
                 // A later scan would otherwise take it for damage, since its sequence is then below the limit.
                 partition.removedSequences.add(copy.sequence());
+                if (checkpoint.partitionBits() == 0) {
+                    partition.unattributedTornCopies.add(copy);
+                }
                 continue;
             }
             partition.addCopy(copy);

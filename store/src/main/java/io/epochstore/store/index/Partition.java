@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a store knows of one partition. A release replaces the whole object. */
 public final class Partition {
-    /** Bounds the checkpoint. After a restart, reads and the scrub find the other damaged copies again. */
-    private static final int MAX_SAVED_DAMAGED_COUNT = 256;
 
     final int id;
     final PartitionLog log;
     final NavigableMap<Integer, LogPosition> cursors = new TreeMap<>();
     final List<Long> removedSequences = new ArrayList<>();
     final long releasedBelow;
+
+    /** The torn records among {@link #removedSequences}, while the store does not know which partition each belongs to. */
+    final List<Copy> unattributedTornCopies = new ArrayList<>();
 
     /** The index version that the last release made. */
     final long releaseVersion;
@@ -87,8 +88,6 @@ public final class Partition {
                 minIncarnation,
                 new TreeMap<>(cursors),
                 List.copyOf(removedSequences),
-                log.listDamagedCopies(0, MAX_SAVED_DAMAGED_COUNT).stream()
-                        .map(Copy::sequence)
-                        .toList());
+                log.listDamagedSequences());
     }
 }

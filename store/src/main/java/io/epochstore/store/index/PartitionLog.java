@@ -145,6 +145,10 @@ public final class PartitionLog {
                         .toList();
     }
 
+    List<Long> listDamagedSequences() {
+        return damagedEntries.stream().mapToObj(entries::getSequence).toList();
+    }
+
     /** Returns whether the log refuses appends. The margin is for those that are already queued. */
     boolean isFull() {
         return entries.getLength() > SlotTable.MAX_ENTRY_COUNT / 16 * 15;

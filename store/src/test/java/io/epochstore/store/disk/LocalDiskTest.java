@@ -29,6 +29,28 @@ final class LocalDiskTest {
     @TempDir
     Path directory;
 
+    @Test
+    void readsUnalignedRangesPastTheCache() throws IOException {
+        byte[] content = new byte[(3 << 20) + 7];
+        new SplittableRandom(1).nextBytes(content);
+        try (LocalDisk disk = LocalDisk.open(directory)) {
+            Files.write(directory.resolve("data"), content);
+            try (DiskFile file = disk.openFile("data")) {
+                file.bypassCache();
+                for (int position : new int[] {0, 4095, content.length - 3}) {
+                    byte[] header = new byte[2];
+                    byte[] rest = new byte[content.length - position - header.length];
+                    file.read(position, header, rest);
+                    assertThat(header).containsExactly(content[position], content[position + 1]);
+                    assertThat(Arrays.mismatch(rest, Arrays.copyOfRange(content, position + 2, content.length)))
+                            .isEqualTo(-1);
+                }
+                assertThatThrownBy(() -> file.read(content.length - 1, new byte[2]))
+                        .isInstanceOf(EOFException.class);
+            }
+        }
+    }
+
     @ParameterizedTest(name = "prefersNative={0}")
     @ValueSource(booleans = {true, false})
     void writesReadsAndPunchesFile(boolean prefersNative) throws IOException {

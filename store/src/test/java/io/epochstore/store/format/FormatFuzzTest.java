@@ -80,7 +80,8 @@ final class FormatFuzzTest {
         var cursors = new TreeMap<>(Map.of(1, new LogPosition(2, 300)));
         var partition = new Checkpoint.Partition(3, 10, -5, 2, cursors, List.of(11L, 12L), List.of(13L));
         var declarations = new TreeMap<>(Map.of(copies.getFirst().digest(), 14L));
-        var checkpoint = new Checkpoint(4, 500, new TreeMap<>(Map.of(1L, 2L)), 3, List.of(partition), 9, declarations);
+        var checkpoint =
+                new Checkpoint(4, 500, new TreeMap<>(Map.of(1L, 2L)), 3, 0, List.of(partition), 9, declarations);
 
         fuzzInput(checkpoint.encode(VERSION), ROUND_COUNT, input -> {
             Checkpoint decoded;

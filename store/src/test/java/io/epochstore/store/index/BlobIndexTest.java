@@ -51,7 +51,7 @@ final class BlobIndexTest {
             index.addCopy(copies.getLast());
         }
         IndexBuilder builder = new IndexBuilder(
-                index.createCheckpoint(0, 0, new TreeMap<>()),
+                index.createCheckpoint(0, 0, 0, new TreeMap<>()),
                 CommitRange.EMPTY,
                 7,
                 _ -> IndexBuilder.Condition.PRESENT);

@@ -57,11 +57,18 @@ final class Inode {
     }
 
     void evictCache() {
-        if (hasDroppedChanges) {
-            cached = durable.copy();
-            unsyncedChanges.forEach(change -> applyChange(change, cached));
-            hasDroppedChanges = false;
+        cached = getUncachedContent();
+        hasDroppedChanges = false;
+    }
+
+    /** Returns what the device holds, with the dirty pages. */
+    FileContent getUncachedContent() {
+        if (!hasDroppedChanges) {
+            return cached;
         }
+        FileContent content = durable.copy();
+        unsyncedChanges.forEach(change -> applyChange(change, content));
+        return content;
     }
 
     void losePower(RandomGenerator random) {
@@ -76,6 +83,12 @@ final class Inode {
         }
         unsyncedChanges.clear();
         evictCache();
+    }
+
+    /** Leaves the cache intact until it is evicted. */
+    void flipDurableBit(long bitIndex) {
+        durable.flipBit(bitIndex);
+        hasDroppedChanges = true;
     }
 
     void flipBit(long bitIndex) {

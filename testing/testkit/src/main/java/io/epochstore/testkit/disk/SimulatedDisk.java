@@ -194,6 +194,14 @@ public final class SimulatedDisk implements Disk {
         return !locations.isEmpty();
     }
 
+    /** Corrupts the content of each intact copy on the device, and not in the page cache. */
+    public void corruptBlobOnDevice(Digest digest, byte[] content) {
+        for (BlobLocation location : BlobLocation.findIntactCopies(files, digest, content)) {
+            Objects.requireNonNull(files.get(location.fileName()))
+                    .flipDurableBit((location.endPosition() - 1L) * Byte.SIZE);
+        }
+    }
+
     /** Returns the files that contain the blob's digest and content, whether or not they are readable or indexed. */
     public List<String> listFilesWithBlob(Digest digest, byte[] content) {
         return BlobLocation.findIntactCopies(files, digest, content).stream()
@@ -366,6 +374,7 @@ public final class SimulatedDisk implements Disk {
         private final Inode inode;
         private final boolean isWritable;
         private boolean isClosed;
+        private boolean bypassesCache;
 
         OpenFile(String name, boolean isWritable) throws NoSuchFileException {
             this.name = name;
@@ -443,6 +452,11 @@ public final class SimulatedDisk implements Disk {
         }
 
         @Override
+        public void bypassCache() {
+            bypassesCache = true;
+        }
+
+        @Override
         public void evictCache() {
             inode.evictCache();
         }
@@ -475,7 +489,7 @@ public final class SimulatedDisk implements Disk {
             }
             int next = (int) position;
             for (byte[] part : parts) {
-                inode.getContent().read(next, part);
+                (bypassesCache ? inode.getUncachedContent() : inode.getContent()).read(next, part);
                 next += part.length;
             }
             return true;
