@@ -1,5 +1,6 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.node.membership.NodeContext;
@@ -35,6 +36,13 @@ final class CopyVerifier {
         new Verification(entries.iterator(), isCancelled, callback).submitNextBatch();
     }
 
+    /** A copy that is still damaged costs one chunk to confirm. The rest is charged only if it turns out intact. */
+    private long getDeferredChargeBytes(LogPage.Entry entry) {
+        return store.getCopyState(entry.digest()) == CopyState.DAMAGED
+                ? Math.max(0, entry.size() - Limits.CHUNK_BYTES)
+                : 0;
+    }
+
     private final class Verification {
         private final List<LogPage.Entry> unverified = new ArrayList<>();
         private final Iterator<LogPage.Entry> remaining;
@@ -60,7 +68,8 @@ final class CopyVerifier {
             long byteCount = 0;
             while (remaining.hasNext() && byteCount < MAX_BATCH_BYTES) {
                 batch.add(remaining.next());
-                byteCount += Math.max(batch.getLast().size(), MIN_CHARGED_BYTES);
+                byteCount +=
+                        Math.max(batch.getLast().size() - getDeferredChargeBytes(batch.getLast()), MIN_CHARGED_BYTES);
             }
             scheduler.submit(0, byteCount, completion -> verifyBatch(batch, completion));
         }
@@ -72,9 +81,12 @@ final class CopyVerifier {
             });
             for (LogPage.Entry entry : batch) {
                 countdown.increment();
-                store.verifyBlob(entry.digest(), state -> {
+                long deferredBytes = getDeferredChargeBytes(entry);
+                store.verifyBlobOnDevice(entry.digest(), state -> {
                     if (state != CopyState.DURABLE) {
                         unverified.add(entry);
+                    } else if (deferredBytes > 0) {
+                        scheduler.submit(0, deferredBytes, Runnable::run);
                     }
                     countdown.decrement();
                 });

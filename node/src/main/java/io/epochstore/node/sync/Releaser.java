@@ -10,6 +10,7 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,13 +27,15 @@ import org.slf4j.LoggerFactory;
 final class Releaser implements ReleaseCheck.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Releaser.class);
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int MAX_ACTIVE_TASKS = 3;
-    private static final int MAX_ACTIVE_URGENT_TASKS = 24;
+
+    /** The throttle of each member bounds the load that these cause. */
+    private static final int MAX_ACTIVE_TASKS = 24;
 
     private final NodeContext context;
     private final LocalView view;
     private final Runnable releaseListener;
     private final Map<Integer, ReleaseCheck> checks = new TreeMap<>();
+    private final Map<Integer, ReleaseProgress> progressByPartition = new HashMap<>();
     private final Deque<Consumer<Runnable>> queuedTasks = new ArrayDeque<>();
     private int activeTaskCount;
     private boolean needsScan;
@@ -50,6 +53,7 @@ final class Releaser implements ReleaseCheck.Owner {
             if (view.isRegistered() && view.getSelf().state() == NodeState.RETIRED) {
                 retiredEndpoint = view.getSelf().endpoint();
             }
+            progressByPartition.keySet().removeIf(view::isAssignedTo);
             checks.values()
                     .removeIf(check -> !isReleasable(check.partition)
                             || !map.getAssignment(check.partition).current().equals(check.members));
@@ -75,7 +79,9 @@ final class Releaser implements ReleaseCheck.Owner {
     private void scanPartitions() {
         for (PartitionUsage usage : context.store().listPartitionUsage()) {
             if (isReleasable(usage.partition()) && !checks.containsKey(usage.partition())) {
-                var check = new ReleaseCheck(context, this, usage.partition());
+                ReleaseProgress progress = progressByPartition.computeIfAbsent(
+                        usage.partition(), _ -> new ReleaseProgress(context.loop()));
+                var check = new ReleaseCheck(context, this, usage.partition(), progress);
                 checks.put(check.partition, check);
                 // No write is accepted for an unassigned partition, so after this barrier its log is final.
                 context.store().awaitWrites(check::start);
@@ -127,7 +133,7 @@ final class Releaser implements ReleaseCheck.Owner {
     }
 
     private void startTasks() {
-        while (!queuedTasks.isEmpty() && activeTaskCount < (isUrgent() ? MAX_ACTIVE_URGENT_TASKS : MAX_ACTIVE_TASKS)) {
+        while (!queuedTasks.isEmpty() && activeTaskCount < MAX_ACTIVE_TASKS) {
             activeTaskCount++;
             queuedTasks.removeFirst().accept(() -> context.loop().execute(this::completeTask));
         }
@@ -142,6 +148,7 @@ final class Releaser implements ReleaseCheck.Owner {
     public void releasePartition(int partition) {
         LOG.debug("releasing partition={} at epoch={}", partition, view.getMapEpoch());
         checks.remove(partition);
+        progressByPartition.remove(partition);
         context.store().releasePartition(partition);
         releaseListener.run();
     }

@@ -32,7 +32,7 @@ final class RepairThrottle {
     private final NetworkBackoff networkBackoff = new NetworkBackoff();
     private final DiskBackoff diskBackoff = new DiskBackoff();
     private final double minFloorBytesPerSecond;
-    private final double maxFloorBytesPerSecond;
+
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
     private boolean hasLedgerBudget;
@@ -52,14 +52,13 @@ final class RepairThrottle {
     private boolean wasLimiting;
 
     RepairThrottle(EventLoop loop, LocalView view) {
-        this(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND, FINAL_FLOOR_BYTES_PER_SECOND);
+        this(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND);
     }
 
-    private RepairThrottle(
-            EventLoop loop, LocalView view, double minFloorBytesPerSecond, double maxFloorBytesPerSecond) {
+    private RepairThrottle(EventLoop loop, LocalView view, double minFloorBytesPerSecond) {
         this.loop = loop;
         this.minFloorBytesPerSecond = minFloorBytesPerSecond;
-        this.maxFloorBytesPerSecond = maxFloorBytesPerSecond;
+
         this.floorBytesPerSecond = minFloorBytesPerSecond;
         this.rateBytesPerSecond = minFloorBytesPerSecond;
         this.lastUpdateNanos = loop.readNanos();
@@ -72,14 +71,9 @@ final class RepairThrottle {
         });
     }
 
-    /** Returns a throttle whose floor does not rise, for work that nobody waits for. */
-    static RepairThrottle createBackground(EventLoop loop, LocalView view) {
-        return new RepairThrottle(loop, view, INITIAL_FLOOR_BYTES_PER_SECOND, INITIAL_FLOOR_BYTES_PER_SECOND);
-    }
-
     /** Returns a throttle whose floor starts high. Verification can afford that, since its bytes bypass the event loop. */
     static RepairThrottle createUrgent(EventLoop loop, LocalView view) {
-        return new RepairThrottle(loop, view, URGENT_INITIAL_FLOOR_BYTES_PER_SECOND, FINAL_FLOOR_BYTES_PER_SECOND);
+        return new RepairThrottle(loop, view, URGENT_INITIAL_FLOOR_BYTES_PER_SECOND);
     }
 
     /** Sets the ledger's budget. Without one, {@code repair_node_rate} applies. */
@@ -158,7 +152,7 @@ final class RepairThrottle {
                 floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
                         + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND,
                 minFloorBytesPerSecond,
-                maxFloorBytesPerSecond);
+                FINAL_FLOOR_BYTES_PER_SECOND);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
         double minRate = floorBytesPerSecond * diskBackoff.updateShare(elapsedWindows, latencyTargetNanos);

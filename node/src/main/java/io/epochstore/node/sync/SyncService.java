@@ -43,7 +43,7 @@ public final class SyncService {
         context.view().addListener(map -> assignedPartitions.update(context.view()));
         fetchThrottle = new RepairThrottle(context.loop(), context.view());
         urgentVerificationThrottle = RepairThrottle.createUrgent(context.loop(), context.view());
-        backgroundVerificationThrottle = RepairThrottle.createBackground(context.loop(), context.view());
+        backgroundVerificationThrottle = new RepairThrottle(context.loop(), context.view());
         var urgentVerifier = new CopyVerifier(context, urgentVerificationThrottle);
         var backgroundVerifier = new CopyVerifier(context, backgroundVerificationThrottle);
 

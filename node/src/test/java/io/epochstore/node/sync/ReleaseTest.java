@@ -3,14 +3,87 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.store.BlobStore;
 import io.epochstore.store.index.CopyState;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** P10 with damaged copies: node 0 gives its blobs up to nodes 3, 1 and 2. */
 class ReleaseTest extends SyncTestBase {
+    @Test
+    void membersReplaceCopiesThatAreIntactOnlyInThePageCache() {
+        saveBlob();
+        drainNode0();
+        disks.subList(1, 4).forEach(disk -> disk.corruptBlobOnDevice(DIGEST, CONTENT));
+
+        changeNode(0, node -> node.withRetiring(true));
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
+
+        disks.forEach(SimulatedDisk::losePower);
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    @Test
+    void releaseOutlastsItsReplicaSetsAndNoticesCopiesThatAMemberHasDroppedSince() {
+        setRepairRate(1 << 20);
+        List<Digest> digests = startRelease(64);
+        runSeconds(7);
+        stores.get(3).releasePartition(PARTITION);
+        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest.PullLogs);
+
+        for (int setCount = 0; setCount < 10; setCount++) {
+            settleWithoutNode0(List.of(0));
+            runSeconds(10);
+        }
+
+        assertThat(digests).noneMatch(digest -> holds(0, digest)).allMatch(digest -> holds(3, digest));
+    }
+
+    @Test
+    void releaseSpeedsUpAlthoughClientRequestsAreSlow() {
+        diskLatency = Duration.ofMillis(20);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            int memberId = nodeId;
+            loops.get(memberId)
+                    .scheduleRepeating(Duration.ofMillis(50).toNanos(), () -> sendRequest(memberId, createUniquePut()));
+        }
+        List<Digest> digests = startRelease(240);
+
+        runSeconds(13);
+
+        assertThat(digests).noneMatch(digest -> holds(0, digest));
+    }
+
+    @Test
+    void irreparableLargeBlobDoesNotDelayTheReleaseOfOthers() {
+        byte[] content = new byte[16 * Limits.CHUNK_BYTES];
+        Digest irreparable = Digest.compute(content);
+        List<Digest> digests = appendBlobs(8, 256 << 10, 0, 1, 2, 3);
+        drainNode0();
+        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest.PullLogs);
+        BlobStore.Upload upload = stores.get(1).beginUpload(irreparable, content.length);
+        for (int offset = 0; offset < content.length; offset += Limits.CHUNK_BYTES) {
+            upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> {});
+        }
+        setRepairRate(1 << 20);
+        upload.commit(_ -> stores.get(1).verifyBlob(irreparable, _ -> {}));
+        disks.get(1).failReads(name -> name.endsWith(".blob"));
+        runSeconds(2);
+        assertThat(stores.get(1).getCopyState(irreparable)).isEqualTo(CopyState.DAMAGED);
+
+        changeNode(0, node -> node.withRetiring(true));
+
+        waitUntil(() -> digests.stream().noneMatch(digest -> holds(0, digest)));
+    }
+
     @Test
     void membersReplaceUndetectedCorruptCopiesBeforeTheLastIntactOneIsReleased() {
         saveBlob();
@@ -95,5 +168,18 @@ class ReleaseTest extends SyncTestBase {
 
         assertThat(digests).allMatch(digest -> holds(0, digest));
         waitUntil(() -> stores.getFirst().getStatus().blobCount() == 0);
+    }
+
+    /** Gives node 0 surplus copies, for whose release nobody waits. */
+    private List<Digest> startRelease(int blobCount) {
+        List<Digest> digests = appendBlobs(blobCount, 256 << 10, 0, 1, 2, 3);
+        waitUntil(() -> holds(3, digests.getLast()));
+        settleWithoutNode0(List.of(0));
+        return digests;
+    }
+
+    private BlobRequest.Put createUniquePut() {
+        byte[] content = Long.toString(loops.getFirst().readNanos()).getBytes(StandardCharsets.UTF_8);
+        return new BlobRequest.Put(ledger.getEpoch(), Digest.compute(content), content);
     }
 }

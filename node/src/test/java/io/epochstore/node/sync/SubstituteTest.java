@@ -13,6 +13,7 @@ class SubstituteTest extends SyncTestBase {
     void fetchesMissedWritesButNoOlderBlobsAfterItsSourcesRestart() throws IOException {
         saveBlob();
         replaceNode0WithNode3(List.of(3));
+        stopNode(0);
         stopNode(3);
         Digest missed = appendBlobs(1, 16, 1, 2).getFirst();
         runSeconds(3);
