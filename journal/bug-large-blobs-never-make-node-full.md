@@ -9,9 +9,9 @@
 **Fix.** A larger refusal counts if under 10% is free, or if sync cannot store a blob that a peer holds. A smaller write that still fits
 does not end that.
 
-**Other options.** `FullStoreTest`.
+**Other options.** Counting every refusal was rejected: one oversized upload would make all nodes full.
 
-**Cost.** Counting every refusal was rejected: one oversized upload would make all nodes full.
-
-**Test.** Up to 10% of a disk, or the size of one blob, stays unused. A blob that all three replicas refuse with over 10% free still gets
+**Cost.** Up to 10% of a disk, or the size of one blob, stays unused. A blob that all three replicas refuse with over 10% free still gets
 507. No format changes, and it needs no `upgrade commit 3`.
+
+**Test.** `FullStoreTest`.
