@@ -8,6 +8,7 @@
 
 **Fix.** While an assigned node is in maintenance, the planner backfills until two members sync. Without space for that, the blocker is
 `NO_SPACE`.
+The simulator found the same wait in a `declare_loss` of digests while a home is in maintenance, which now gets a backfill too.
 
 **Cost.** Such a maintenance copies the partition. No format changes, and it needs no `upgrade commit 3`.
 

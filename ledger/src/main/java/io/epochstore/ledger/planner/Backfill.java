@@ -11,7 +11,9 @@ import io.epochstore.ledger.state.PartitionRecord;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,12 +28,19 @@ final class Backfill {
     private final LedgerState state;
     private final ClusterMap map;
 
+    /** The partitions of the digests whose declared loss has not finished. */
+    private final Set<Integer> declaredPartitions;
+
     Backfill(Layout layout, NodeSelector selector, PlanBuilder plan) {
         this.layout = layout;
         this.selector = selector;
         this.plan = plan;
         state = layout.getState();
         map = state.map();
+        declaredPartitions = state.listActiveOperations().stream()
+                .flatMap(operation -> operation.request().digests().stream())
+                .map(map::getPartition)
+                .collect(Collectors.toSet());
     }
 
     /** Orders a backfill if a blob lacks a second live copy, or if an operation waits for the partition. */
@@ -175,9 +184,10 @@ final class Backfill {
     /** Whether a previous set holds up a declared loss, a release, or the drain of a node that has already been replaced. */
     private boolean isSettlingAwaited(int partition) {
         Assignment assignment = layout.getAssignment(partition);
-        if (assignment.formerHolderIds().stream()
-                .map(map::getNode)
-                .anyMatch(node -> node.isRetiring() && !node.isGone())) {
+        if (declaredPartitions.contains(partition)
+                || assignment.formerHolderIds().stream()
+                        .map(map::getNode)
+                        .anyMatch(node -> node.isRetiring() && !node.isGone())) {
             return true;
         }
         return assignment.previous().stream()

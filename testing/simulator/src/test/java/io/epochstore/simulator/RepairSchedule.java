@@ -10,8 +10,10 @@ import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Move;
+import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
@@ -49,7 +51,9 @@ final class RepairSchedule {
             "a substitute enters maintenance while no node has space for a backfill",
             schedule -> schedule.maintainSubstitute(false),
             "a copy is damaged on a home whose file system is full",
-            RepairSchedule::corruptFullHome));
+            RepairSchedule::corruptFullHome,
+            "a digest is declared lost while a home is in maintenance",
+            RepairSchedule::declareLossInMaintenance));
 
     private final Environment environment;
     private final Simulation simulation;
@@ -157,6 +161,16 @@ final class RepairSchedule {
         fillHomes(1);
         homes.getFirst().getDirectory().corruptCopy(digest);
         homes.getFirst().getStore().verifyBlob(digest, _ -> {});
+        auditRepair();
+    }
+
+    private void declareLossInMaintenance() {
+        submitOperation(OperationType.MAINTENANCE, homes.subList(0, 1));
+        List<Digest> digests = List.of(new Digest(0, 0, 0, 0));
+        cluster.log.injectCommand(new Command.SubmitOperation(
+                0,
+                new OperationRequest(OperationType.DECLARE_LOSS, List.of(), digests, "test", "", null, null),
+                new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), digests)));
         auditRepair();
     }
 

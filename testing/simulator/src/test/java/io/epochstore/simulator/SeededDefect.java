@@ -33,6 +33,7 @@ enum SeededDefect {
     FAILED_SUBSTITUTE_NOT_REPAIRED(
             new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false"),
             new SourcePatch("node.sync.MissedWriteForwarder", "!knownPasses.contains(pass)", "knownPasses.isEmpty()")),
+    NO_BACKFILL_FOR_DECLARED_DIGEST("ledger.planner.Backfill", "declaredPartitions.contains(partition) ||", ""),
     EVERY_LIVE_HOME_IS_A_COPY("ledger.planner.Backfill", ".filter(this::canCatchUp)", ""),
     NO_BACKFILL_FOR_MAINTENANCE(
             new SourcePatch("ledger.planner.Backfill", "lacksSecondCopy || isMaintenanceWaiting ||", ""),
@@ -103,6 +104,7 @@ enum SeededDefect {
                     case NOT_FOUND_FROM_STALE_MAP -> "two old members answer a reader on the old map";
                     case NOT_FOUND_WITH_TWO_LOST_MEMBERS -> "both acknowledging nodes get empty disks";
                     case SETTLING_FROM_ONE_SOURCE -> "a new member pulls only from the member that did not acknowledge";
+                    case NO_BACKFILL_FOR_DECLARED_DIGEST -> "a digest is declared lost while a home is in maintenance";
                     case EVERY_LIVE_HOME_IS_A_COPY -> "a draining node restarts and a peer crashes";
                     case NO_BACKFILL_FOR_THIRD_COPY -> "a copy is damaged on a home whose file system is full";
                     case FAILED_SUBSTITUTE_NOT_REPAIRED, REFUSED_WRITES_NOT_FORWARDED ->
