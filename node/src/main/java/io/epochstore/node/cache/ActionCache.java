@@ -8,8 +8,10 @@ import io.epochstore.core.admission.Priority;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.SavedSizeQuery;
 import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,15 @@ public final class ActionCache {
 
     private final EntryClient entries;
     private final BlobService blobs;
+    private final OutputVerifier verifier;
 
     public ActionCache(EntryClient entries, BlobService blobs) {
         this.entries = entries;
         this.blobs = blobs;
+        verifier = new OutputVerifier(
+                entries.loop(),
+                (digests, callback) ->
+                        SavedSizeQuery.findSavedSizes(blobs, digests, callback, _ -> callback.accept(Map.of())));
     }
 
     /** Passes the action's result to {@code callback}, or null for a miss. */
@@ -117,7 +124,8 @@ public final class ActionCache {
 
         private void checkOutputs(ActionResult result, byte[] value) {
             timer = entries.loop().schedule(CHECK_TIMEOUT_NANOS, () -> sendAnswer(null));
-            new OutputCheck(entries.loop(), blobs, account, isSaved -> finish(isSaved ? value : null)).start(result);
+            new OutputCheck(entries.loop(), blobs, verifier, account, isSaved -> finish(isSaved ? value : null))
+                    .start(result);
         }
 
         private void finish(byte @Nullable [] value) {

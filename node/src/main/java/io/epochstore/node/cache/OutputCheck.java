@@ -3,13 +3,11 @@ package io.epochstore.node.cache;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.epochstore.client.GetResult;
-import io.epochstore.core.Limits;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.cache.OutputReferences.Blob;
 import io.epochstore.node.cache.OutputReferences.Listing;
 import io.epochstore.node.service.BlobService;
-import io.epochstore.node.service.SavedSizeQuery;
 import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.Directory;
@@ -18,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,6 +29,8 @@ final class OutputCheck {
 
     private final EventLoop loop;
     private final BlobService blobs;
+    private final OutputVerifier verifier;
+    private final long deadlineNanos;
     private final MemoryAccount account;
     private final Consumer<Boolean> callback;
     private final Set<Blob> outputs = new LinkedHashSet<>();
@@ -41,9 +40,16 @@ final class OutputCheck {
     private boolean hasFailed;
 
     /** Creates a check that reserves its memory in {@code account}, which the caller closes after {@code callback}. */
-    OutputCheck(EventLoop loop, BlobService blobs, MemoryAccount account, Consumer<Boolean> callback) {
+    OutputCheck(
+            EventLoop loop,
+            BlobService blobs,
+            OutputVerifier verifier,
+            MemoryAccount account,
+            Consumer<Boolean> callback) {
         this.loop = loop;
         this.blobs = blobs;
+        this.verifier = verifier;
+        deadlineNanos = loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS;
         this.account = account;
         this.callback = callback;
     }
@@ -72,7 +78,7 @@ final class OutputCheck {
         if (hasFailed) {
             callback.accept(false);
         } else {
-            checkOutputs(List.copyOf(outputs));
+            verifier.verifyOutputs(outputs, deadlineNanos, callback);
         }
     }
 
@@ -110,24 +116,5 @@ final class OutputCheck {
     private void finishRead(Optional<OutputReferences> references) {
         pendingReadCount--;
         addReferences(references);
-    }
-
-    private void checkOutputs(List<Blob> uncheckedOutputs) {
-        if (uncheckedOutputs.isEmpty()) {
-            callback.accept(true);
-            return;
-        }
-        List<Blob> batch = uncheckedOutputs.subList(0, Math.min(uncheckedOutputs.size(), Limits.MAX_BATCH_DIGESTS));
-        SavedSizeQuery.findSavedSizes(
-                blobs,
-                batch.stream().map(Blob::digest).toList(),
-                savedSizes -> {
-                    if (batch.stream().allMatch(blob -> savedSizes.getOrDefault(blob.digest(), -1L) == blob.size())) {
-                        checkOutputs(uncheckedOutputs.subList(batch.size(), uncheckedOutputs.size()));
-                    } else {
-                        callback.accept(false);
-                    }
-                },
-                _ -> callback.accept(false));
     }
 }

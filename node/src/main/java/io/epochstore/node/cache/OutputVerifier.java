@@ -1,0 +1,126 @@
+package io.epochstore.node.cache;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.cache.OutputReferences.Blob;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Has the replicas verify the outputs of action results, and bounds the reads that this causes. Confined to the loop. See {@code
+ * journal/bug-expired-action-checks-sustain-misses.md}.
+ */
+final class OutputVerifier {
+    /** A hit replaces no upload, so a recent verification is as good as one just before the answer. */
+    static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final int MAX_VERIFIED_COUNT = 1 << 15;
+    private static final long SLICE_BYTES = 32 << 20;
+
+    /** A small blob costs a seek. This limits a slice to 512 outputs. */
+    private static final long MIN_CHARGE_BYTES = 64 << 10;
+
+    /** Checks of more than one slice would otherwise share the replicas until all of them time out. */
+    private static final int MAX_RUNNING_LARGE_CHECK_COUNT = 2;
+
+    private record Check(Iterator<Blob> remainingOutputs, long deadlineNanos, Consumer<Boolean> callback) {}
+
+    private final EventLoop loop;
+    private final BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery;
+    private final SequencedMap<Blob, Long> verificationNanos = new LinkedHashMap<>();
+    private final Deque<Check> queuedChecks = new ArrayDeque<>();
+    private int runningLargeCheckCount;
+
+    /** {@code savedSizeQuery} passes on the sizes of those digests that verified copies prove to be saved. */
+    OutputVerifier(EventLoop loop, BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery) {
+        this.loop = loop;
+        this.savedSizeQuery = savedSizeQuery;
+    }
+
+    /** Tells {@code callback} whether all {@code outputs} are saved. Starts no reads after {@code deadlineNanos}. */
+    void verifyOutputs(Collection<Blob> outputs, long deadlineNanos, Consumer<Boolean> callback) {
+        var check = new Check(outputs.iterator(), deadlineNanos, callback);
+        if (outputs.stream()
+                        .filter(this::needsVerification)
+                        .mapToLong(OutputVerifier::getChargeBytes)
+                        .sum()
+                <= SLICE_BYTES) {
+            verifyNextSlice(check, callback);
+        } else {
+            queuedChecks.addLast(check);
+            startQueuedChecks();
+        }
+    }
+
+    /** Starts the newest first, since it has the most time left. */
+    private void startQueuedChecks() {
+        while (!queuedChecks.isEmpty() && isExpired(queuedChecks.getFirst())) {
+            queuedChecks.removeFirst().callback.accept(false);
+        }
+        while (!queuedChecks.isEmpty() && runningLargeCheckCount < MAX_RUNNING_LARGE_CHECK_COUNT) {
+            Check check = queuedChecks.removeLast();
+            runningLargeCheckCount++;
+            verifyNextSlice(check, isSaved -> {
+                runningLargeCheckCount--;
+                loop.execute(this::startQueuedChecks);
+                check.callback.accept(isSaved);
+            });
+        }
+    }
+
+    private void verifyNextSlice(Check check, Consumer<Boolean> callback) {
+        List<Blob> slice = new ArrayList<>();
+        for (long byteCount = 0; byteCount < SLICE_BYTES && check.remainingOutputs.hasNext(); ) {
+            Blob output = check.remainingOutputs.next();
+            if (needsVerification(output)) {
+                slice.add(output);
+                byteCount += getChargeBytes(output);
+            }
+        }
+        if (slice.isEmpty() || isExpired(check)) {
+            callback.accept(slice.isEmpty());
+            return;
+        }
+        savedSizeQuery.accept(slice.stream().map(Blob::digest).toList(), savedSizes -> {
+            List<Blob> savedOutputs = slice.stream()
+                    .filter(output -> savedSizes.getOrDefault(output.digest(), -1L) == output.size())
+                    .toList();
+            savedOutputs.forEach(this::recordVerification);
+            if (savedOutputs.size() == slice.size()) {
+                verifyNextSlice(check, callback);
+            } else {
+                callback.accept(false);
+            }
+        });
+    }
+
+    private boolean needsVerification(Blob output) {
+        Long timeNanos = verificationNanos.get(output);
+        return timeNanos == null || loop.readNanos() - timeNanos >= VALIDITY_NANOS;
+    }
+
+    private void recordVerification(Blob output) {
+        verificationNanos.putLast(output, loop.readNanos());
+        if (verificationNanos.size() > MAX_VERIFIED_COUNT) {
+            verificationNanos.pollFirstEntry();
+        }
+    }
+
+    private boolean isExpired(Check check) {
+        return loop.readNanos() - check.deadlineNanos >= 0;
+    }
+
+    private static long getChargeBytes(Blob output) {
+        return Math.clamp(output.size(), MIN_CHARGE_BYTES, 2 * SLICE_BYTES);
+    }
+}

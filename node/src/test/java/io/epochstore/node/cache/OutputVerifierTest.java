@@ -1,0 +1,82 @@
+package io.epochstore.node.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.node.cache.OutputReferences.Blob;
+import io.epochstore.testkit.Scheduler;
+import io.epochstore.testkit.SimulatedLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The replicas are a queue that verifies 2,000 outputs a second. */
+class OutputVerifierTest {
+    private static final long OUTPUT_BYTES = 70_000;
+    private static final long NANOS_PER_OUTPUT = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedLoop loop = scheduler.createLoop();
+    private final OutputVerifier verifier = new OutputVerifier(loop, this::findSavedSizes);
+    private final List<Boolean> results = new ArrayList<>();
+    private long queueEndNanos = loop.readNanos();
+    private boolean areCopiesIntact = true;
+
+    @Test
+    void surgeOfDifferentActionsGetsHitsAndLeavesNoBacklog() {
+        IntStream.range(0, 64).forEach(actionIndex -> lookUpAction(actionIndex, 2000));
+        scheduler.runFor(Duration.ofSeconds(4));
+        assertThat(results).hasSize(64).contains(true, false);
+
+        lookUpAction(64, 2000);
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(results).hasSize(65).endsWith(true);
+    }
+
+    @Test
+    void concurrentLookupsOfOneActionAllHit() {
+        IntStream.range(0, 64).forEach(_ -> lookUpAction(0, 2000));
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(results).hasSize(64).containsOnly(true);
+    }
+
+    @Test
+    void verificationExpires() {
+        lookUpAction(0, 1);
+        scheduler.runFor(Duration.ofNanos(OutputVerifier.VALIDITY_NANOS).plusSeconds(1));
+        areCopiesIntact = false;
+
+        lookUpAction(0, 1);
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).containsExactly(true, false);
+    }
+
+    /** Records a late result as a miss, as the action cache does. */
+    private void lookUpAction(int actionIndex, int outputCount) {
+        long deadlineNanos = loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS;
+        verifier.verifyOutputs(
+                IntStream.range(0, outputCount)
+                        .mapToObj(index -> new Blob(new Digest(actionIndex, index, index, index), OUTPUT_BYTES))
+                        .toList(),
+                deadlineNanos,
+                isSaved -> results.add(isSaved && loop.readNanos() - deadlineNanos < 0));
+    }
+
+    private void findSavedSizes(List<Digest> digests, Consumer<Map<Digest, Long>> callback) {
+        long delayNanos = Math.max(0, queueEndNanos - loop.readNanos()) + digests.size() * NANOS_PER_OUTPUT;
+        queueEndNanos = loop.readNanos() + delayNanos;
+        loop.schedule(
+                delayNanos,
+                () -> callback.accept(digests.stream()
+                        .filter(_ -> areCopiesIntact)
+                        .collect(Collectors.toMap(digest -> digest, _ -> OUTPUT_BYTES))));
+    }
+}
