@@ -39,7 +39,8 @@ class ConditionalRequestTest {
     void letsCachesKeepBlobsButNotTheirAbsence(int size) {
         byte[] content = createContent(size);
         assertThat(gateway.getBlob(Digest.compute(content)).headers().firstValue("Cache-Control"))
-                .hasValue("no-store");
+                .as("only the empty blob exists without an upload")
+                .hasValue(size == 0 ? "max-age=31536000, immutable" : "no-store");
 
         Digest digest = gateway.putBlob(content);
 
