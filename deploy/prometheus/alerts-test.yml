@@ -127,6 +127,29 @@ tests:
               summary: Node n1 has been down for an hour.
               action: Repair and restart it, or retire it.
 
+  - name: an election restarts no timer
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x30 0x40}
+      - {series: 'epochstore_ledger_is_leader{instance="b"}', values: 0x32 1x38}
+      - {series: 'epochstore_ledger_caught_up{instance="a"}', values: 1x30 0x40}
+      - {series: 'epochstore_ledger_caught_up{instance="b"}', values: 1x70}
+      - {series: 'epochstore_ledger_caught_up{instance="stale"}', values: 1x70}
+      - {series: 'epochstore_ledger_applied_index{instance="a"}', values: 100x70}
+      - {series: 'epochstore_ledger_applied_index{instance="b"}', values: 99x70}
+      - {series: 'epochstore_ledger_applied_index{instance="stale"}', values: 5x70}
+      - {series: 'epochstore_cluster_node_up{instance="a",node="n1",rack="r1"}', values: 0x30 stale}
+      - {series: 'epochstore_cluster_node_up{instance="b",node="n1",rack="r1"}', values: 0x70}
+      - {series: 'epochstore_cluster_node_up{instance="stale",node="n1",rack="r1"}', values: 1x70}
+    alert_rule_test:
+      - alertname: EpochstoreNodeDown
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n1, rack: r1}
+            exp_annotations:
+              summary: Node n1 has been down for an hour.
+              action: Repair and restart it, or retire it.
+
   - name: crossing 85% fires
     interval: 1m
     input_series:
@@ -195,6 +218,22 @@ tests:
       - {series: 'epochstore_node_epoch{node="n2"}', values: 0+10x15}
     alert_rule_test:
       - {alertname: EpochstoreNodeBehind, eval_time: 4m, exp_alerts: []}
+      - alertname: EpochstoreNodeBehind
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n1}
+            exp_annotations:
+              summary: Node n1 is unregistered or behind the ledger.
+              action: Check its log and its connection to the ledger.
+
+  - name: a restart is quiet and a node that cannot register fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_cluster_epoch{instance="a"}', values: 10x15}
+      - {series: 'epochstore_node_disk_healthy{node="n1"}', values: 1x15}
+      - {series: 'epochstore_node_disk_healthy{node="n2"}', values: 1x15}
+      - {series: 'epochstore_node_epoch{node="n2"}', values: 10x10 stale _ 10x3}
+    alert_rule_test:
       - alertname: EpochstoreNodeBehind
         eval_time: 12m
         exp_alerts:

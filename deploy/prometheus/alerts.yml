@@ -1,4 +1,4 @@
-# Alert rules for one cluster. Cluster-wide rules read only the leader, since other members may be stale.
+# Alert rules for one cluster. Cluster-wide rules read only one member, since the others may be stale.
 groups:
   - name: epochstore-ledger
     rules:
@@ -27,8 +27,13 @@ groups:
 
   - name: epochstore-cluster
     rules:
+      # The leader, or the member with the newest state while no scrape shows a leader. Without that fallback, an election
+      # would restart each `for` timer. Rules that use it must follow it in this group, which is evaluated in order.
+      - record: instance:epochstore:reference_member
+        expr: epochstore_ledger_is_leader == 1 or on () topk(1, epochstore_ledger_applied_index and epochstore_ledger_caught_up == 1)
+
       - alert: EpochstoreBelowTwoCopies
-        expr: max(epochstore_cluster_partitions{live_copies=~"0|1"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        expr: max(epochstore_cluster_partitions{live_copies=~"0|1"} and on (instance) instance:epochstore:reference_member) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -36,7 +41,7 @@ groups:
           action: Stop no further node, and bring back those that are down.
 
       - alert: EpochstoreReducedRedundancy
-        expr: max(epochstore_cluster_partitions{live_copies="2"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        expr: max(epochstore_cluster_partitions{live_copies="2"} and on (instance) instance:epochstore:reference_member) > 0
         for: 6h
         labels: {severity: warning}
         annotations:
@@ -44,7 +49,7 @@ groups:
           action: Check whether repair is blocked, or limited by repair_node_rate or repair_cluster_rate.
 
       - alert: EpochstoreCriticalCheck
-        expr: max by (code) (epochstore_cluster_check{severity="CRITICAL"} and on (instance) epochstore_ledger_is_leader == 1)
+        expr: max by (code) (epochstore_cluster_check{severity="CRITICAL"} and on (instance) instance:epochstore:reference_member)
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -52,7 +57,7 @@ groups:
           action: Run epochstore status, which names the cause and the remedy.
 
       - alert: EpochstoreOperationBlocked
-        expr: max(epochstore_cluster_operations{state="blocked"} and on (instance) epochstore_ledger_is_leader == 1) > 0
+        expr: max(epochstore_cluster_operations{state="blocked"} and on (instance) instance:epochstore:reference_member) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -60,7 +65,7 @@ groups:
           action: Run epochstore operation list for the cause.
 
       - alert: EpochstoreNodeDown
-        expr: max by (node, rack) (epochstore_cluster_node_up and on (instance) epochstore_ledger_is_leader == 1) == 0
+        expr: max by (node, rack) (epochstore_cluster_node_up and on (instance) instance:epochstore:reference_member) == 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -68,17 +73,15 @@ groups:
           action: Repair and restart it, or retire it.
 
       - alert: EpochstoreClusterNearlyFull
-        expr: max(epochstore_cluster_used_bytes / (epochstore_cluster_used_bytes + epochstore_cluster_free_bytes) and on (instance) epochstore_ledger_is_leader == 1) > 0.85
+        expr: max(epochstore_cluster_used_bytes / (epochstore_cluster_used_bytes + epochstore_cluster_free_bytes) and on (instance) instance:epochstore:reference_member) > 0.85
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: The cluster is more than 85% full.
           action: Add nodes. Nothing is evicted, and a full cluster refuses writes.
 
-  - name: epochstore-diagnostics
-    rules:
       - alert: EpochstoreNodeSlow
-        expr: max by (node, rack) (max_over_time(epochstore_cluster_slow_node[1m]) and on (instance) epochstore_ledger_is_leader == 1)
+        expr: max by (node, rack) (max_over_time(epochstore_cluster_slow_node[1m]) and on (instance) instance:epochstore:reference_member)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -86,7 +89,7 @@ groups:
           action: Run epochstore diagnostics, and check the CPU, memory, disk and network of its host.
 
       - alert: EpochstoreHotBlob
-        expr: max by (digest) ((epochstore_cluster_hot_blob_requests_per_second > 20000 or epochstore_cluster_hot_blob_bytes_per_second > 1e9) and on (instance) epochstore_ledger_is_leader == 1)
+        expr: max by (digest) ((epochstore_cluster_hot_blob_requests_per_second > 20000 or epochstore_cluster_hot_blob_bytes_per_second > 1e9) and on (instance) instance:epochstore:reference_member)
         for: 10m
         labels: {severity: info}
         annotations:
@@ -94,7 +97,7 @@ groups:
           action: Run epochstore diagnostics for the heaviest clients, and have them cache the blob.
 
       - alert: EpochstoreHeavyClient
-        expr: max by (address, protocol) ((epochstore_cluster_heavy_client_requests_per_second > 5000 > on (instance) group_left 0.5 * epochstore_cluster_client_requests_per_second or epochstore_cluster_heavy_client_bytes_per_second > 1e9) and on (instance) epochstore_ledger_is_leader == 1)
+        expr: max by (address, protocol) ((epochstore_cluster_heavy_client_requests_per_second > 5000 > on (instance) group_left 0.5 * epochstore_cluster_client_requests_per_second or epochstore_cluster_heavy_client_bytes_per_second > 1e9) and on (instance) instance:epochstore:reference_member)
         for: 10m
         labels: {severity: info}
         annotations:
@@ -102,7 +105,7 @@ groups:
           action: Run epochstore diagnostics for its name, and check whether that load is intended.
 
       - alert: EpochstoreScrubSlow
-        expr: max(epochstore_cluster_scrub_pass_seconds and on (instance) epochstore_ledger_is_leader == 1) > 30 * 86400
+        expr: max(epochstore_cluster_scrub_pass_seconds and on (instance) instance:epochstore:reference_member) > 30 * 86400
         for: 6h
         labels: {severity: warning}
         annotations:
@@ -110,7 +113,7 @@ groups:
           action: Run epochstore diagnostics for the node. Raise scrub_rate, or check its disk.
 
       - alert: EpochstoreClusterFillingUp
-        expr: max(epochstore_cluster_free_bytes / avg_over_time(epochstore_cluster_growth_bytes_per_second[1d]) and on (instance) epochstore_ledger_is_leader == 1) < 14 * 86400
+        expr: max(epochstore_cluster_free_bytes / avg_over_time(epochstore_cluster_growth_bytes_per_second[1d]) and on (instance) instance:epochstore:reference_member) < 14 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -176,7 +179,7 @@ groups:
           action: Check the device, and that the other replicas are up.
 
       - alert: EpochstoreNodeBehind
-        expr: epochstore_node_epoch < scalar(max(epochstore_cluster_epoch offset 2m))
+        expr: epochstore_node_epoch < scalar(max(epochstore_cluster_epoch offset 2m)) or (epochstore_node_disk_healthy unless epochstore_node_epoch)
         for: 5m
         labels: {severity: warning}
         annotations:

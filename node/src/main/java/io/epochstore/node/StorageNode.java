@@ -36,6 +36,7 @@ import io.epochstore.node.membership.Registrar;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.Suspicion;
 import io.epochstore.node.membership.ViewPersister;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.node.replica.ExistenceHandler;
 import io.epochstore.node.replica.ReadHandler;
@@ -89,6 +90,7 @@ public final class StorageNode implements RequestHandler {
     private final RequestRelay requestRelay;
     private final SyncService sync;
 
+    private CacheHitCounter cacheHits = new CacheHitCounter();
     private Consumer<StopCause> fatalErrorHandler = cause -> {
         throw new IllegalStateException(cause.message());
     };
@@ -229,6 +231,11 @@ public final class StorageNode implements RequestHandler {
         fatalErrorHandler = handler;
     }
 
+    /** Sets the counter whose hits {@link #getStatistics} adds to the reads. */
+    public void setCacheHits(CacheHitCounter counter) {
+        cacheHits = counter;
+    }
+
     public boolean isDiskHealthy() {
         return controlHandler.isDiskHealthy();
     }
@@ -245,8 +252,8 @@ public final class StorageNode implements RequestHandler {
                 sync.getMovedBytes(),
                 (int) backfill.getCount(),
                 Math.min(backfill.getMin(), ReplicaSet.SIZE),
-                readMeter.getRequestCount(),
-                readMeter.getByteCount(),
+                readMeter.getRequestCount() + cacheHits.getHitCount(),
+                readMeter.getByteCount() + cacheHits.getByteCount(),
                 writeMeter.getRequestCount(),
                 writeMeter.getByteCount(),
                 readMeter.getP99Micros(),

@@ -6,6 +6,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.http.HttpExchange;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ByteRange;
@@ -30,14 +31,21 @@ final class BlobResponse implements Download.Listener {
     private final Digest digest;
     private final boolean isPrivate;
     private final HotBlobCache smallBlobs;
+    private final CacheHitCounter cacheHits;
     private final Preconditions preconditions;
     private final @Nullable ByteRange range;
     private long blobSize;
     private long length;
     private boolean hasContent;
 
-    BlobResponse(HttpExchange exchange, Digest digest, boolean isPrivate, HotBlobCache smallBlobs) {
+    BlobResponse(
+            HttpExchange exchange,
+            Digest digest,
+            boolean isPrivate,
+            HotBlobCache smallBlobs,
+            CacheHitCounter cacheHits) {
         this.smallBlobs = smallBlobs;
+        this.cacheHits = cacheHits;
         this.exchange = exchange;
         this.digest = digest;
         this.isPrivate = isPrivate;
@@ -95,6 +103,7 @@ final class BlobResponse implements Download.Listener {
     private boolean trySendCachedBlob() {
         byte[] bytes = range == null ? smallBlobs.findBlob(digest) : null;
         if (bytes != null) {
+            cacheHits.recordHit(bytes.length);
             exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes);
         }
         return bytes != null;

@@ -133,6 +133,7 @@ public final class Gateway implements AutoCloseable {
         NettyEventLoop loop = shard.loop();
         var cache = new ChunkCache(
                 limits.cacheBytes(),
+                monitor.getCacheHits(),
                 (digest, size, index, callback) ->
                         loop.execute(() -> shard.client().readChunk(digest, size, index, callback)));
         loop.execute(() -> loop.scheduleRepeating(ChunkCache.EXPIRY_NANOS, () -> cache.expireChunks(loop.readNanos())));
@@ -180,7 +181,7 @@ public final class Gateway implements AutoCloseable {
     private Router createRouter(NettyEventLoop loop, BlobService service, HotBlobCache smallBlobs) {
         AccessPolicy readPolicy = config.createAccessPolicy(Role.READ);
         AccessPolicy writePolicy = config.createAccessPolicy(Role.WRITE);
-        var downloads = new DownloadHandler(service, config.credentials() != null, smallBlobs);
+        var downloads = new DownloadHandler(service, config.credentials() != null, smallBlobs, monitor.getCacheHits());
         var uploads = new UploadHandler(loop, service);
         var findMissing = new FindMissingHandler(loop, service);
         var lfs = new LfsBatchHandler(service, writePolicy, config.getScheme(), null);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the node's Prometheus metrics. Every value is read at the scrape, so the data path records nothing here. */
 final class NodeMetrics {
@@ -28,6 +29,7 @@ final class NodeMetrics {
     private final RequestCounters counters;
     private final Set<Record> registeredKeys = new HashSet<>();
     private Snapshot snapshot;
+    private @Nullable Gauge epochGauge;
 
     NodeMetrics(String nodeName, Snapshot firstSnapshot, RequestCounters counters, IntSupplier connectionCount) {
         this.snapshot = firstSnapshot;
@@ -37,7 +39,6 @@ final class NodeMetrics {
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
 
-        addGauge("epoch", "The node's epoch; 0 until it has registered", Snapshot::epoch);
         addGauge("disk.healthy", "0 while the disk is stalled or has failed", state -> state.isDiskHealthy() ? 1 : 0);
         addGauge("suspected.peers", "Peers that gossip suspects", Snapshot::suspectedPeerCount);
         addGauge(
@@ -99,6 +100,7 @@ final class NodeMetrics {
 
     void sendMetrics(HttpExchange exchange, Snapshot newSnapshot) {
         snapshot = newSnapshot;
+        updateEpochGauge();
         counters.forEach((key, totals) -> {
             if (registeredKeys.add(key)) {
                 addRequestTimer(key, totals);
@@ -115,6 +117,16 @@ final class NodeMetrics {
         new MetricsHandler(registry).handleExchange(exchange);
     }
 
+    /** An unregistered node exports no epoch, since 0 would be below the epoch of its previous process. */
+    private void updateEpochGauge() {
+        if (snapshot.epoch() != 0 && epochGauge == null) {
+            epochGauge = addGauge("epoch", "The node's epoch; absent until it has registered", Snapshot::epoch);
+        } else if (snapshot.epoch() == 0 && epochGauge != null) {
+            registry.remove(epochGauge);
+            epochGauge = null;
+        }
+    }
+
     private void addRequestTimer(RequestCounters.Key key, RequestCounters.Totals totals) {
         FunctionTimer.builder(
                         PREFIX + "http.requests",
@@ -127,8 +139,8 @@ final class NodeMetrics {
                 .register(registry);
     }
 
-    private void addGauge(String name, String description, ToDoubleFunction<Snapshot> getter) {
-        Gauge.builder(PREFIX + name, () -> getter.applyAsDouble(snapshot))
+    private Gauge addGauge(String name, String description, ToDoubleFunction<Snapshot> getter) {
+        return Gauge.builder(PREFIX + name, () -> getter.applyAsDouble(snapshot))
                 .description(description)
                 .register(registry);
     }

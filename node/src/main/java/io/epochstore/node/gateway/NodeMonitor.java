@@ -3,6 +3,7 @@ package io.epochstore.node.gateway;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.node.cache.store.EntryUsage;
 import io.epochstore.node.diagnostics.LoadMeter;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.store.StoreStatus;
 import java.util.function.Consumer;
 
@@ -28,6 +29,8 @@ public interface NodeMonitor {
     boolean isSuspected(int nodeId);
 
     LoadMeter getLoadMeter();
+
+    CacheHitCounter getCacheHits();
 
     /** Calls {@code callback} on the replica's loop. */
     void takeSnapshot(Consumer<Snapshot> callback);

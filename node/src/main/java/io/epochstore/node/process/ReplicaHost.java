@@ -21,6 +21,7 @@ import io.epochstore.node.gateway.NodeMonitor;
 import io.epochstore.node.gossip.Gossip;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.StopCause;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.store.BlobStore;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
     private final LoadMeter loadMeter =
             new LoadMeter(() -> ThreadLocalRandom.current().nextDouble());
     private final RpcMeter rpcMeter;
+    private final CacheHitCounter cacheHits = new CacheHitCounter();
     private final CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
 
     /** The live view of {@link Gossip#getSuspectedNodeIds}, once the node has started. */
@@ -63,6 +65,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             var socket = new ProbeSocket(datagrams);
             Gossip gossip = new Gossip(config.clusterId(), store.getStoreId(), loop, socket);
             StorageNode node = new StorageNode(config, loop, transport, socket, store, gossip);
+            node.setCacheHits(cacheHits);
             node.setFatalErrorHandler(fatalErrorHandler);
             node.addMapListener(gossip::adoptMap);
             node.addMapListener(mapListener);
@@ -107,6 +110,11 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
     @Override
     public LoadMeter getLoadMeter() {
         return loadMeter;
+    }
+
+    @Override
+    public CacheHitCounter getCacheHits() {
+        return cacheHits;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.node.replica.DemandMeter;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class ChunkCache {
 
     private final long capacityBytes;
     private final Loader loader;
+    private final CacheHitCounter hits;
     private final DemandMeter demand = new DemandMeter();
 
     /** The least recently used is first. */
@@ -80,8 +82,9 @@ public final class ChunkCache {
 
     private long usedBytes;
 
-    public ChunkCache(long capacityBytes, Loader loader) {
+    public ChunkCache(long capacityBytes, CacheHitCounter hits, Loader loader) {
         this.capacityBytes = SealedChunk.isSupported() ? capacityBytes : 0;
+        this.hits = hits;
         this.loader = loader;
     }
 
@@ -141,12 +144,13 @@ public final class ChunkCache {
         lender.accept(retainedChunk);
     }
 
-    private static void lendRange(
+    private void lendRange(
             @Nullable SealedChunk retainedChunk, long offset, int length, Consumer<@Nullable Payload> callback) {
         if (retainedChunk == null) {
             callback.accept(null);
             return;
         }
+        hits.recordHit(length);
         try {
             callback.accept(retainedChunk.getRange((int) (offset % Limits.CHUNK_BYTES), length));
         } finally {

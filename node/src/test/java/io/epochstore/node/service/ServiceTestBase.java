@@ -10,6 +10,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeTestBase;
+import io.epochstore.node.replica.CacheHitCounter;
 import io.epochstore.testkit.SimulatedLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ abstract class ServiceTestBase extends NodeTestBase {
                 new ProtocolClient(loop, recordingTransport, new ClientConfig(List.of(getEndpoint(1))), _ -> false);
         var cache = new ChunkCache(
                 getCacheBytes(),
+                new CacheHitCounter(),
                 (digest, size, index, callback) ->
                         loop.execute(() -> protocolClient.readChunk(digest, size, index, callback)));
         var resources =

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.Commands;
 import io.epochstore.common.Polling;
+import io.epochstore.core.Digest;
+import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -63,6 +67,50 @@ class MonitoringTest {
         assertThat(listMetricNames(nodeMetrics + scrapeMetrics(leaderName)))
                 .containsAll(
                         listMetricNames(RANKING_METRIC_NAME.matcher(references).replaceAll("")));
+    }
+
+    @Test
+    void readsFromTheGatewaysCachesCountAsTraffic() {
+        fixture.startCluster(ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        var gateway = new GatewayClient(fixture, "node-1");
+        int readCount = 200;
+
+        for (int size : List.of(1000, 100_000)) {
+            Digest digest = gateway.putBlob(GatewayClient.createContent(size));
+            double oldReadCount = sumNodeMetric("epochstore_node_reads_total");
+            double oldReadBytes = sumNodeMetric("epochstore_node_read_bytes_total");
+            for (int count = 0; count < readCount; count++) {
+                assertThat(gateway.getBlob(digest).body()).hasSize(size);
+            }
+
+            assertThat(sumNodeMetric("epochstore_node_reads_total") - oldReadCount)
+                    .isGreaterThanOrEqualTo(readCount);
+            assertThat((sumNodeMetric("epochstore_node_read_bytes_total") - oldReadBytes) / size)
+                    .isBetween((double) readCount, 1.5 * readCount);
+        }
+    }
+
+    @Test
+    void restartedNodeExportsNoEpochUntilItHasRegistered() {
+        LocalCluster cluster = fixture.startCluster(
+                ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        assertThat(listMetricNames(scrapeMetrics("node-1"))).contains("epochstore_node_epoch");
+
+        cluster.killAll();
+        cluster.startProcesses(List.of("node-1"));
+        Polling.waitUntil("node-1 listens", ClusterFixture.TIMEOUT, new GatewayClient(fixture, "node-1")::isListening);
+
+        assertThat(listMetricNames(scrapeMetrics("node-1")))
+                .contains("epochstore_node_disk_healthy")
+                .doesNotContain("epochstore_node_epoch");
+    }
+
+    private double sumNodeMetric(String name) {
+        return Stream.of("node-1", "node-2", "node-3")
+                .flatMap(node -> scrapeMetrics(node).lines())
+                .filter(line -> line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     private String scrapeMetrics(String processName) {
