@@ -21,6 +21,7 @@ import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeContents;
@@ -77,8 +78,12 @@ public final class LedgerFixture {
     private int lastNodeNumber;
 
     public LedgerFixture(int partitionBits, long seed) {
+        this(partitionBits, seed, ProcessVersion.CURRENT.maxVersion());
+    }
+
+    public LedgerFixture(int partitionBits, long seed, int clusterVersion) {
         random = new SplittableRandom(seed);
-        applyCommand(new Command.Initialize(0, CLUSTER_ID, partitionBits, Settings.DEFAULTS));
+        applyCommand(new Command.Initialize(0, CLUSTER_ID, partitionBits, Settings.DEFAULTS, clusterVersion));
     }
 
     /** Returns a settled cluster of 256 partitions whose nodes, node-1 and up, are dealt over the racks in turn. */

@@ -3,7 +3,6 @@ package io.epochstore.ledger.coordinator;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
@@ -121,11 +120,7 @@ final class FailureDetector {
             if (isStable) {
                 return Verdict.RETURNED;
             }
-            // Version 2 leaves isRetiring set if an add supersedes a retire.
-            if (isDown
-                    && node.isRetiring()
-                    && node.state() != NodeState.ACTIVE
-                    && !node.state().isMaintenance()) {
+            if (isDown && ledger.getState().isBeingRetired(node)) {
                 return Verdict.RETIRING;
             }
             return absences.hasAwaitedRepairFor(node.id(), settings.getValue(Setting.REPAIR_DELAY))

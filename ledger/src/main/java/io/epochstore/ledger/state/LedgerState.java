@@ -7,6 +7,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Settings;
 import java.util.Collections;
 import java.util.List;
@@ -78,6 +79,11 @@ public record LedgerState(
 
     public NodeRecord getNodeRecord(int nodeId) {
         return nodeRecords.getOrDefault(nodeId, NodeRecord.NEW);
+    }
+
+    /** Whether a retire of the node is active. Version 2 leaves {@code isRetiring} set if an add supersedes the retire. */
+    public boolean isBeingRetired(NodeInfo node) {
+        return node.isRetiring() && isClaimed(node.id(), operation -> operation.getType() == OperationType.RETIRE);
     }
 
     /** Whether the node's data is presumed gone, so that its partitions need repair. */

@@ -48,6 +48,8 @@ public final class VersionCommit {
         Draft draft = new Draft(LedgerFormat.decodeSnapshot(LedgerFormat.encodeSnapshot(state)));
         if (draft.isVersion1()) {
             Version1Rules.convertState(draft);
+        } else {
+            state.map().nodes().forEach(node -> draft.setRetiring(node.id(), state.isBeingRetired(node)));
         }
         draft.setClusterVersion(command.version());
         String reason = "version=" + command.version() + " " + command.reason();
