@@ -71,7 +71,8 @@ record CredentialReport(
                                 Severity.WARNING,
                                 "have other CAs, tokens, gossip keys or revocations than " + ownName,
                                 "Copy every machine's directory to it before the next step of a rotation.",
-                                status -> status.fingerprint() != expectedFingerprint))
+                                status -> status.fingerprint() != expectedFingerprint
+                                        && status.expiryMillis() > nowMillis))
                 .filter(check -> !check.nodes().isEmpty())
                 .toList();
     }

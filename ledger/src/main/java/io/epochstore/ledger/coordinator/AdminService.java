@@ -31,11 +31,13 @@ import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import io.epochstore.ledger.status.MemberFacts;
 import io.epochstore.ledger.status.StatusReport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -225,17 +227,22 @@ final class AdminService implements LedgerAdmin {
     @Override
     public Map<String, CredentialStatus> collectCredentialStatuses() {
         Map<String, CredentialStatus> statuses = new TreeMap<>();
-        long downTimeoutNanos = ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT);
+        long maxAgeNanos =
+                Math.max(ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT), NodeTracker.SILENCE_NANOS);
         for (NodeInfo node : ledger.getMap().nodes()) {
             if (node.state() == NodeState.RETIRED) {
                 continue;
             }
             NodeObservation observed = heartbeats.observeNode(node.id());
             LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
-            // A revoked node stays UP while it gossips, and its last report would never match the others.
-            if (heartbeat != null
-                    && heartbeat.credentials() != null
-                    && observed.heartbeatAgeNanos() < Math.max(downTimeoutNanos, NodeTracker.SILENCE_NANOS)) {
+            if (heartbeat == null || heartbeat.credentials() == null) {
+                continue;
+            }
+            // A silent node's report is outdated, unless it shows that an expiry has caused the silence.
+            long lastHeardMillis =
+                    loop.readWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(observed.heartbeatAgeNanos());
+            if (observed.heartbeatAgeNanos() < maxAgeNanos
+                    || heartbeat.credentials().expiresWithin(Duration.ofNanos(maxAgeNanos), lastHeardMillis)) {
                 statuses.put(node.name(), heartbeat.credentials());
             }
         }

@@ -55,7 +55,7 @@ public interface LedgerAdmin {
 
     void listNodes(Consumer<List<NodeStatus>> callback);
 
-    /** Returns what the running nodes report about their credentials, by name. Empty without TLS. */
+    /** Returns the credential status of the nodes that run, or that an expiry has disconnected, by name. Empty without TLS. */
     Map<String, CredentialStatus> collectCredentialStatuses();
 
     /** Lists the active and the recent operations, newest first. */

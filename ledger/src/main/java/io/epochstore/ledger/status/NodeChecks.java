@@ -81,7 +81,7 @@ final class NodeChecks {
                 "NODE_SUSPECTED",
                 WARNING,
                 "are suspected by peers",
-                "See suspected_by in the node list. A short pause needs no action.",
+                "See suspected_by in the node list. A short pause needs no action. If it lasts, check UDP between the nodes.",
                 node -> node.isLive() && suspectIds.contains(node.id()));
         checks.checkNodes(
                 "NODE_SILENT",
@@ -92,8 +92,8 @@ final class NodeChecks {
         checks.checkNodes(
                 "NODE_UNREACHABLE",
                 WARNING,
-                "send heartbeats, but no ping has reached their RPC port",
-                "Check the firewall and the advertised address. Storage nodes and ledger members must reach that port.",
+                "send heartbeats, but pings do not reach their RPC port",
+                "Check the firewall, the MTU and the advertised address. Storage nodes and ledger members must reach that port.",
                 node -> getObservation(node).isResponsive()
                         && !getObservation(node).isServing());
         checks.checkNodes(

@@ -16,6 +16,7 @@ import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.LedgerRequest;
@@ -87,6 +88,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         List<Integer> damagedPartitions = List.of();
         List<Integer> laggingPartitions = List.of();
         List<Digest> unavailableDigests = List.of();
+        CredentialStatus credentials;
         boolean canSync = true;
         boolean canFetchMissedWrites = true;
         boolean canRelease = true;
@@ -301,7 +303,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 node.unavailableDigests,
                 holderReports,
                 node.damagedPartitions,
-                node.laggingPartitions);
+                node.laggingPartitions,
+                node.credentials,
+                null);
         coordinator.handleRequest(heartbeat, _ -> {});
     }
 

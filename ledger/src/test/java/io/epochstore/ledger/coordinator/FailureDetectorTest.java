@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.PartitionRecord;
 import java.time.Duration;
@@ -81,6 +82,18 @@ class FailureDetectorTest {
 
         node.isReachable = true;
         fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.UP, 2);
+    }
+
+    @Test
+    void onlyAnExpiredCertificateIsReportedForASilentNode() {
+        long nowMillis = fixture.loop.readWallClockMillis();
+        node.credentials = new CredentialStatus(nowMillis, 1, false);
+        fixture.nodes.get("node-2").credentials = new CredentialStatus(nowMillis + TimeUnit.DAYS.toMillis(1), 1, false);
+        fixture.runSeconds(1);
+
+        fixture.killNodes("node-1", "node-2");
+
+        assertThat(fixture.coordinator.getAdmin().collectCredentialStatuses()).containsOnlyKeys("node-1");
     }
 
     @Test

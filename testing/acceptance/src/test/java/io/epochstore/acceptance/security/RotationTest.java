@@ -135,16 +135,16 @@ class RotationTest {
                 TIMEOUT,
                 () -> readLog("node-4").contains("refusing writes"));
 
-        // Its peers suspect it only once they refuse its gossip key.
-        for (String step : ROTATION_STEPS) {
-            runCommand(step, "gossip-key");
-            updateMachinesInTwoGroups();
-        }
         AdminClient admin = fixture.getAdminClient();
         admin.waitUntil(
                 "node-4 to be DOWN",
                 TIMEOUT,
                 () -> admin.findNode("node-4").orElseThrow().health() == NodeHealth.DOWN);
+
+        for (String step : ROTATION_STEPS) {
+            runCommand(step, "gossip-key");
+            updateMachinesInTwoGroups();
+        }
         stopLoadAndAssertNoErrors();
     }
 
