@@ -95,6 +95,21 @@ tests:
               summary: The health check A fails.
               action: Run epochstore status, which names the cause and the remedy.
 
+  - name: a brief lag is quiet and a stalled member fires
+    interval: 1m
+    input_series:
+      - {series: 'epochstore_ledger_is_leader{instance="a"}', values: 1x10}
+      - {series: 'epochstore_cluster_check{instance="a",code="LEDGER_MEMBER_STALLED",severity="WARNING"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: EpochstoreLedgerDegraded, eval_time: 2m, exp_alerts: []}
+      - alertname: EpochstoreLedgerDegraded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, code: LEDGER_MEMBER_STALLED}
+            exp_annotations:
+              summary: The health check LEDGER_MEMBER_STALLED fails.
+              action: Stop no ledger member. Run epochstore status, which names the remedy.
+
   - name: a running operation is quiet and a blocked one fires
     interval: 1m
     input_series:

@@ -56,6 +56,14 @@ groups:
           summary: The health check {{ $labels.code }} fails.
           action: Run epochstore status, which names the cause and the remedy.
 
+      - alert: EpochstoreLedgerDegraded
+        expr: max by (code) (epochstore_cluster_check{code=~"LEDGER_MEMBER_STALLED|LEDGER_NOT_REDUNDANT"} and on (instance) instance:epochstore:reference_member)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The health check {{ $labels.code }} fails.
+          action: Stop no ledger member. Run epochstore status, which names the remedy.
+
       - alert: EpochstoreOperationBlocked
         expr: max(epochstore_cluster_operations{state="blocked"} and on (instance) instance:epochstore:reference_member) > 0
         for: 10m

@@ -26,7 +26,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** The Prometheus metrics of one member. A scrape reads local state only, so it also works without a majority. */
+/** The Prometheus metrics of one member. A scrape needs no fresh state, so it also works without a majority. */
 final class LedgerMetrics {
     private record Sample(
             ClusterStatus cluster,
@@ -57,11 +57,16 @@ final class LedgerMetrics {
         }
     }
 
-    synchronized void sendMetrics(HttpExchange exchange) throws IOException {
-        CredentialReport credentials = CredentialReport.collectReport(context, List.of());
+    void sendMetrics(HttpExchange exchange) throws IOException {
+        // Outside of the lock, since it waits for a silent member's timeout.
+        sendSample(exchange, context.member().collectStatuses());
+    }
+
+    private synchronized void sendSample(HttpExchange exchange, List<MemberStatus> members) throws IOException {
+        CredentialReport credentials = CredentialReport.collectReport(context, members);
         ClusterStatus cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         Sample sample = new Sample(
-                cluster.withAddedChecks(credentials.listHealthChecks()),
+                cluster.withAddedChecks(LedgerReport.collectChecks(context, members, credentials)),
                 context.askCoordinator(LedgerAdmin::listNodes),
                 context.askCoordinator(LedgerAdmin::describeDiagnostics),
                 context.member().getStatus(),

@@ -48,15 +48,8 @@ final class Queries {
 
     ClusterStatus describeCluster(HttpExchange exchange) throws IOException {
         List<MemberStatus> members = context.member().collectStatuses();
-        LedgerStatus ledger = LedgerReport.createStatus(context, members);
-        List<HealthCheck> memberChecks = new ArrayList<>(LedgerReport.listHealthChecks(ledger.members()));
-        memberChecks.addAll(CredentialReport.collectReport(context, members).listHealthChecks());
-        String obstacle = context.member().findObstacle();
-        if (obstacle != null) {
-            String advice = "Start and reconnect all ledger members and storage nodes.";
-            memberChecks.add(
-                    new HealthCheck("LEDGER_NOT_READY", HealthCheck.Severity.CRITICAL, obstacle, advice, List.of()));
-        }
+        List<HealthCheck> memberChecks =
+                LedgerReport.collectChecks(context, members, CredentialReport.collectReport(context, members));
         ClusterStatus cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         return cluster.withAddedChecks(memberChecks);
     }

@@ -67,6 +67,12 @@ class MonitoringTest {
         assertThat(listMetricNames(nodeMetrics + scrapeMetrics(leaderName)))
                 .containsAll(
                         listMetricNames(RANKING_METRIC_NAME.matcher(references).replaceAll("")));
+
+        fixture.getCluster().getManifest().ledger().stream()
+                .filter(member -> !member.name().equals(leaderName))
+                .limit(1)
+                .forEach(follower -> fixture.getCluster().killProcess(follower.name()));
+        assertThat(scrapeMetrics(leaderName)).contains("epochstore_cluster_check{code=\"LEDGER_MEMBER_DOWN\"");
     }
 
     @Test
