@@ -31,3 +31,18 @@ Neither heartbeats nor gossip use the port that serves blobs. So every 2 s, each
 and after a failure a peer in another rack. A fault between the member and a node therefore makes no node `DOWN`. A node without
 heartbeats is pinged directly, which shows whether its process runs. A member sends at most 100 of these requests a second, so above 200 nodes
 the interval grows.
+
+## The survey and the members' views
+
+Independent model-run tests showed that release 0.2.0 took down healthy nodes and kept useless ones: see the `bug-*` entries on UDP, TCP, the MTU,
+pending nodes and the leader. Each verdict trusted one signal. In 0.3.0, gossip, silence or one failed ping starts a *survey*, in which up to 9 nodes
+in service ping the node's RPC port. These options were reasoned, and only the chosen ones were built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who tests TCP? | A sample, at the ledger's request | A TCP fallback in gossip makes every peer connect to a paused node |
+| Which sample? | The same for all nodes, evenly spaced over racks and hosts | A random sample for each round makes both sides of a split flap. The lowest IDs may all be behind one switch |
+| Whose failures count? | Those of senders against which there is no evidence | A cap of half of the nodes keeps 4 blocked nodes of 6 `UP` |
+| How does a leader learn that the fault is its own? | Members ask each other twice a second how many nodes they are in contact with | Its own count looks the same when the nodes are dead |
+
+The same exchange carries the elapsed parts of `repair_delay` and of each maintenance.
