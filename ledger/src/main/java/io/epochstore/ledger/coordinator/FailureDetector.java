@@ -30,10 +30,16 @@ final class FailureDetector {
     private static final long FLAP_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_FLAP_DOUBLINGS = 6;
 
+    /** This many registrations, without {@link #MIN_UPTIME_NANOS} of heartbeats between them, are a crash loop. */
+    private static final int CRASH_LOOP_REGISTRATIONS = 3;
+
+    private static final long MIN_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** In the order in which they are submitted. */
     private enum Verdict {
         SILENT(NodeHealth.DOWN, "no heartbeat for down_timeout, and suspected by peers"),
         DISCONNECTED(NodeHealth.DOWN, "no heartbeat, and peers cannot reach its RPC port"),
+        CRASH_LOOP(NodeHealth.DOWN, "stops soon after each start"),
         BAD_DISK(NodeHealth.DOWN, "the disk has stalled or failed"),
         UNREACHABLE(NodeHealth.DOWN, "sends heartbeats, but most peers cannot reach it"),
         PORT_BLOCKED(NodeHealth.DOWN, "sends heartbeats, but peers cannot reach its RPC port"),
@@ -110,6 +116,7 @@ final class FailureDetector {
         boolean isPortBlocked = observed.reachability().state() == Reachability.State.UNREACHABLE;
         boolean isDown = node.health() == NodeHealth.DOWN;
         timers.countFlaps(node, nowNanos);
+        timers.countRegistrations(node, observed.isResponsive(), nowNanos);
 
         boolean isUnreachable = timers.unreachable.hasHeldFor(
                 observed.isResponsive() && isAccused, Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS), nowNanos);
@@ -139,6 +146,9 @@ final class FailureDetector {
         if (observed.heartbeatAgeNanos() >= downTimeoutNanos && isAccused) {
             return Verdict.SILENT;
         }
+        if (timers.registrationCount >= CRASH_LOOP_REGISTRATIONS && isAccused) {
+            return Verdict.CRASH_LOOP;
+        }
         return survey.isOutageConfirmed(node.id()) ? Verdict.DISCONNECTED : null;
     }
 
@@ -154,10 +164,24 @@ final class FailureDetector {
     private static final class NodeTimers {
         final ConditionTimer unreachable = new ConditionTimer();
         final ConditionTimer healthy = new ConditionTimer();
+        int registrationCount;
 
         private final ConditionTimer up = new ConditionTimer();
+        private final ConditionTimer responsive = new ConditionTimer();
+        private long incarnation;
         private boolean wasUp = true;
         private int outageCount;
+
+        /** Each registration starts {@code down_timeout} again, so a node in a crash loop never reaches it. */
+        void countRegistrations(NodeInfo node, boolean isResponsive, long nowNanos) {
+            if (incarnation != 0 && incarnation != node.incarnation()) {
+                registrationCount++;
+            }
+            incarnation = node.incarnation();
+            if (responsive.hasHeldFor(isResponsive, MIN_UPTIME_NANOS, nowNanos)) {
+                registrationCount = 0;
+            }
+        }
 
         /** A planned stop is not a flap. */
         void countFlaps(NodeInfo node, long nowNanos) {

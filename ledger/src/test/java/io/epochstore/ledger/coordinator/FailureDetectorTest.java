@@ -144,6 +144,23 @@ class FailureDetectorTest {
     }
 
     @Test
+    void nodeInACrashLoopIsRepaired() {
+        fixture.changeSetting("repair_delay", "30s");
+        for (int count = 0; count < 15; count++) {
+            node.setRunning(false);
+            fixture.runSeconds(7);
+            if (count < 3) {
+                assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.UP);
+            }
+            fixture.restartNode("node-1");
+            fixture.runSeconds(1);
+        }
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.FAILED);
+
+        fixture.runUntil(() -> fixture.getHealth("node-1") == NodeHealth.UP, 10);
+    }
+
+    @Test
     void twoSilentMembersAreSwappedBeforeEitherIsDown() {
         List<PartitionRecord> oldRecords = fixture.getState().partitionRecords();
         node.setRunning(false);
