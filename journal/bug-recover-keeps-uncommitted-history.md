@@ -7,8 +7,10 @@ leader.
 overwritten.
 
 **Fix.** The history ends at the last entry that the log shows as committed. Equal maps are not enough, since two different decisions can
-lead to one map. The rest of the state includes the later entries only if they continue the nodes' map.
+lead to one map. The rest of the state includes later entries only up to a map that a node has. The first fix resumed all later entries; a
+model's review showed that this could revive a change that the lost members had refused.
 
-**Cost.** Entries from about the last 0.25 to 2 s before the survivor stopped may be missing from the history.
+**Cost.** Entries from about the last 0.25 to 2 s before the survivor stopped may be missing from the history, and their changes too if no
+node has their map.
 
 **Test.** `LedgerRecoveryTest.publishesNoHistoryEntryThatIsNotKnownToBeCommitted`.

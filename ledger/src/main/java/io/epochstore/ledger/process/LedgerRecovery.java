@@ -109,14 +109,15 @@ final class LedgerRecovery {
 
     /**
      * The end of a survivor's log may never have been committed, and the lost members may have decided those epochs
-     * otherwise. Its changes are resumed if they continue {@code nodeMap}, but its history entries are never published.
+     * otherwise. Only a node's map shows that such changes took effect, and their history entries are never published.
      */
     private static LedgerState selectState(LogTail tail, @Nullable ClusterMap nodeMap) {
         LedgerState committed = tail.replayCommittedEntries();
-        boolean continuesNodeMap = nodeMap == null
-                || committed.getEpoch() >= nodeMap.epoch()
-                || tail.replayLog(nodeMap.epoch()).map().equals(nodeMap);
-        return continuesNodeMap ? tail.replayLog(Long.MAX_VALUE).withHistory(committed.recentHistory()) : committed;
+        if (nodeMap == null || nodeMap.epoch() <= committed.getEpoch()) {
+            return committed;
+        }
+        LedgerState adopted = tail.replayLog(nodeMap.epoch());
+        return adopted.map().equals(nodeMap) ? adopted.withHistory(committed.recentHistory()) : committed;
     }
 
     private static LedgerState createState(LedgerState source, NodeSurvey survey, Set<String> absentNodeNames)

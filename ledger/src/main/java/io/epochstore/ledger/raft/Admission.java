@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft;
 
+import io.epochstore.core.message.Response;
 import io.epochstore.ledger.raft.quorum.AdmissionRule;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
@@ -44,7 +45,7 @@ final class Admission {
     private final MemberClient client;
     private final WitnessClient witnesses;
     private final Set<MemberAddress> knownMembers;
-    private final int markedNodeCount;
+    private final SupersessionCheck supersession;
     private @Nullable LogSummary bestLog;
     private volatile String obstacle = "the member is starting";
 
@@ -55,13 +56,13 @@ final class Admission {
             MemberClient client,
             WitnessClient witnesses,
             List<MemberAddress> seeds,
-            int markedNodeCount) {
+            SupersessionCheck supersession) {
         this.replica = replica;
         this.log = log;
         this.gate = gate;
         this.client = client;
         this.witnesses = witnesses;
-        this.markedNodeCount = markedNodeCount;
+        this.supersession = supersession;
         knownMembers = new LinkedHashSet<>(seeds);
         knownMembers.add(replica.getSelf().address());
     }
@@ -129,9 +130,9 @@ final class Admission {
                     best.voter().address(), new MemberRequest.SummarizeLog(), LogSummary.class, SUMMARY_TIMEOUT);
         }
         witnesses.getNodeReports().checkLogEpoch(bestLog.epoch());
-        AdmissionRule rule = new AdmissionRule(statuses, bestLog, witnesses.readMarks(bestLog.witnesses()));
-        rule.checkRecoveryWitnesses(markedNodeCount);
-        return rule.computeBound();
+        List<Response.Mark> marks = witnesses.readMarks(bestLog.witnesses());
+        supersession.checkAnswerCount(marks, bestLog.witnesses().size());
+        return new AdmissionRule(statuses, bestLog, marks).computeBound();
     }
 
     /** Takes the position of a voter with this member's address and another disk. Any other addition is an operator's. */

@@ -30,6 +30,7 @@ final class Proposer {
     private final VotingGate gate;
     private final StateChecksums checksums;
     private final NodeReports nodeReports;
+    private final SupersessionCheck supersession;
     private final AtomicLong lastCommandIndex = new AtomicLong();
     private final BarrierBatcher barriers = new BarrierBatcher(
             () -> proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry));
@@ -39,7 +40,13 @@ final class Proposer {
 
     private long publishedIndex;
 
-    Proposer(RatisReplica replica, VotingGate gate, StateChecksums checksums, NodeReports nodeReports) {
+    Proposer(
+            RatisReplica replica,
+            VotingGate gate,
+            StateChecksums checksums,
+            NodeReports nodeReports,
+            SupersessionCheck supersession) {
+        this.supersession = supersession;
         this.replica = replica;
         this.gate = gate;
         this.checksums = checksums;
@@ -48,7 +55,7 @@ final class Proposer {
 
     /** See {@link RatisReplica#proposeCommand}. Does not block. */
     CompletableFuture<RatisStateMachine.CommandResult> proposeCommand(Command command) {
-        return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findObstacle)
+        return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findAppendObstacle)
                 .thenApply(result -> {
                     if (!(command instanceof Command.Barrier)) {
                         lastCommandIndex.accumulateAndGet(result.entry().index(), Math::max);
@@ -75,7 +82,7 @@ final class Proposer {
                 nodeReports.checkLogEpoch(
                         replica.getTail().replayLog(Long.MAX_VALUE).getEpoch());
             }
-            return null;
+            return supersession.findObstacle();
         } catch (IOException e) {
             return String.valueOf(e.getMessage());
         }
@@ -100,6 +107,13 @@ final class Proposer {
             TimeUnit.NANOSECONDS.sleep(
                     Math.clamp(pauseNanos, MIN_CHECKSUM_INTERVAL.toNanos(), MAX_CHECKSUM_INTERVAL.toNanos()));
         }
+    }
+
+    private @Nullable String findAppendObstacle() {
+        if (gate.isOpen()) {
+            supersession.prepareAppend();
+        }
+        return findObstacle();
     }
 
     private void publishChecksum(StateChecksum checksum) throws InterruptedException {

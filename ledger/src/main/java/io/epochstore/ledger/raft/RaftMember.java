@@ -77,6 +77,7 @@ public final class RaftMember implements Closeable {
     private final DivergenceMarker divergenceMarker;
     private final DivergenceDetector divergenceDetector;
     private final MarkConfirmer confirmer;
+    private final SupersessionCheck supersession;
     private final Proposer proposer;
     private final ReplicatedLog log;
     private final Admission admission;
@@ -116,9 +117,10 @@ public final class RaftMember implements Closeable {
         historyCopier = new HistoryCopier(replica, client, archive);
         divergenceDetector = new DivergenceDetector(replica, client, checksums, divergenceMarker);
         confirmer = new MarkConfirmer(replica, client, witnesses);
-        proposer = new Proposer(replica, gate, checksums, witnesses.getNodeReports());
+        supersession = new SupersessionCheck(replica, witnesses, directory.readMarkedNodeCount());
+        proposer = new Proposer(replica, gate, checksums, witnesses.getNodeReports(), supersession);
         log = new ReplicatedLog(coordinatorLoop, replica, proposer);
-        admission = new Admission(replica, log, gate, client, witnesses, seeds, directory.readMarkedNodeCount());
+        admission = new Admission(replica, log, gate, client, witnesses, seeds, supersession);
         freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
         versions = new MemberVersions(client);
@@ -140,6 +142,7 @@ public final class RaftMember implements Closeable {
             VersionGate.checkSupported(replica.getApplied().state().map().clusterVersion());
             versions.announceVersion(
                     replica.getSelf().address(), replica.getVoterSet().listAllVoters());
+            startTask(supersession::pollMarks);
             historyCopier.maintainArchive();
         });
     }

@@ -11,8 +11,12 @@ import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.LogSummary.Witness;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +24,11 @@ import java.util.stream.Stream;
 
 /** A member's access to the marks and epochs of the storage nodes. Thread-safe; its calls block. */
 public final class WitnessClient {
+    private interface MarkCollector {
+        /** Returns whether the answers suffice. */
+        boolean addAnswer(Response.Mark answer) throws IOException;
+    }
+
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
     /** Covers an fsync on a busy disk. */
@@ -52,17 +61,46 @@ public final class WitnessClient {
                 .toList();
     }
 
+    /** Returns the answers of the first {@code count} of {@code witnesses} that respond, or fewer. Asks few if those answer. */
+    List<Response.Mark> readFirstMarks(List<Witness> witnesses, int count) {
+        Map<UUID, Response.Mark> answers = new HashMap<>();
+        try {
+            collectMarks(listEndpoints(witnesses), HighWaterMark.NONE, count, answer -> {
+                answers.put(answer.storeId(), answer);
+                return answers.size() >= count;
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return List.copyOf(answers.values());
+    }
+
     /** Returns once a write quorum has stored the mark of {@code decision}, or throws {@link IOException}. */
     Confirmation raiseMarks(Decision decision, LogSummary log) throws IOException, InterruptedException {
         Confirmation confirmation = new Confirmation(decision, log);
-        Request request = new Request.RaiseMark(decision.mark());
-        List<Endpoint> endpoints = listEndpoints(log.witnesses());
-        int firstRoundSize =
-                FIRST_ROUND_QUORUM_COUNT * log.witnessSets().getLast().getWriteQuorum();
-        int sentCount = Math.min(firstRoundSize, endpoints.size());
+        if (!confirmation.hasWriteQuorum()) {
+            collectMarks(
+                    listEndpoints(log.witnesses()),
+                    decision.mark(),
+                    log.witnessSets().getLast().getWriteQuorum(),
+                    answer -> {
+                        confirmation.recordMark(answer);
+                        return confirmation.hasWriteQuorum();
+                    });
+        }
+        confirmation.checkWriteQuorum();
+        return confirmation;
+    }
+
+    private void collectMarks(List<Endpoint> endpoints, HighWaterMark mark, int quorum, MarkCollector collector)
+            throws IOException, InterruptedException {
+        Request request = new Request.RaiseMark(mark);
+        int sentCount = Math.min(FIRST_ROUND_QUORUM_COUNT * quorum, endpoints.size());
         BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
         sendRequests(endpoints.subList(0, sentCount), request, responses);
-        for (int receivedCount = 0; receivedCount < endpoints.size() && !confirmation.hasWriteQuorum(); ) {
+        for (int receivedCount = 0; receivedCount < endpoints.size(); ) {
             Response response = receivedCount < sentCount
                     ? responses.poll(FIRST_ROUND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                     : null;
@@ -72,12 +110,10 @@ public final class WitnessClient {
                 continue;
             }
             receivedCount++;
-            if (response instanceof Response.Mark answer) {
-                confirmation.recordMark(answer);
+            if (response instanceof Response.Mark answer && collector.addAnswer(answer)) {
+                return;
             }
         }
-        confirmation.checkWriteQuorum();
-        return confirmation;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failure arrives as a response.

@@ -108,6 +108,25 @@ class LedgerRecoveryTest {
         }
     }
 
+    /** The later recovery does not reach the earlier member, as if that were paused, and these nodes report no lease. */
+    @Test
+    void decidesNothingOnARunningMemberAfterALaterRecovery() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNodes(3);
+            Path backup = ledger.saveBackup(1);
+            ledger.stopMembers(1, 2, 3);
+            recoverMember(ledger, 4, backup, Set.of());
+            ledger.startMembers(4);
+            ledger.setScrubRate(4, 1);
+
+            recoverMember(ledger, 5, backup, Set.of());
+
+            ledger.sendRequest(4, "PATCH", "/v1/settings", "{'scrub_rate': '2B'}")
+                    .requireStatus(503);
+            ledger.waitForObstacle(4, "a recovery has replaced it");
+        }
+    }
+
     /** The lost members may have replaced the survivor's last entry. */
     @Test
     void publishesNoHistoryEntryThatIsNotKnownToBeCommitted() throws IOException {
@@ -125,6 +144,10 @@ class LedgerRecoveryTest {
             assertThat(ledger.awaitFresh(4, "/v1/history").findValues("epoch"))
                     .map(JsonNode::asLong)
                     .endsWith(committedEpoch, epoch);
+            assertThat(ledger.awaitFresh(4, "/v1/settings")
+                            .at("/settings/scrub_rate")
+                            .asString())
+                    .isNotEqualTo("1B");
         }
     }
 

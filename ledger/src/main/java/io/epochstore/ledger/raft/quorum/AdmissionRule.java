@@ -24,8 +24,6 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
     /** Earlier versions decided by a bare majority, and left no marks. */
     private static final int FIRST_VERSION_WITH_MARKS = 2;
 
-    private static final int RECOVERY_WITNESS_COUNT = 2;
-
     /** Throws {@link IOException} if a node's epoch proves that a log which ends at {@code logEpoch} is incomplete. */
     public static void checkNodeEpoch(long nodeEpoch, long logEpoch) throws IOException {
         if (nodeEpoch > logEpoch) {
@@ -54,22 +52,6 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
         }
         checkQuorums();
         return new VotingGate.Bound(term, bestLog.lastEntry());
-    }
-
-    /**
-     * Throws {@link IOException} if a sole voter has too few answers to find the mark of a later recovery, which may have
-     * missed one node. Its own recovery has marked {@code markedNodeCount} nodes.
-     */
-    public void checkRecoveryWitnesses(int markedNodeCount) throws IOException {
-        int requiredCount = Math.min(
-                RECOVERY_WITNESS_COUNT,
-                Math.min(markedNodeCount, bestLog.witnesses().size()));
-        long count = marks.stream().map(Response.Mark::storeId).distinct().count();
-        if (bestLog.voterSet().listAllVoters().size() == 1 && count < requiredCount) {
-            throw new IOException(
-                    "%d storage nodes have reported their marks to the recovered member, expected at least %d; start the nodes"
-                            .formatted(count, requiredCount));
-        }
     }
 
     /** Throws {@link IOException} unless {@code statuses} are from a majority of {@code voterSet}. */
