@@ -4,9 +4,12 @@
 
 **Symptom.** After a drain and a resume, 1,142 of 1,683 surplus copies remained after 61 s.
 
-**Cause.** The throttle's floor did not rise for a release that nobody waits for, and a holder asked only three members at a time.
+**Cause.** The throttle's floor did not rise for a release that nobody waits for.
 
-**Fix.** The floor rises with the backlog, as it does for repair, and a holder runs 24 requests.
+**Fix.** The floor rises with the backlog, as it does for repair.
+
+**Other options.** With 24 concurrent requests instead of 3, this case took 18 s. But 8 partitions then shared one member's rate, and
+`release-restarts-at-each-maintenance` released nothing in 80 s.
 
 **Cost.** Up to 96 MiB/s of reads on a busy member while a backlog lasts. No format changes, and it needs no `upgrade commit 3`.
 

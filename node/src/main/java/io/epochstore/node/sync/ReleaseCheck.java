@@ -151,6 +151,9 @@ final class ReleaseCheck {
             }
             NodeInfo member = getMember();
             context.transport().sendRequest(member.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
+                if (response instanceof Response.Done) {
+                    progress.recordPage(member, position, page.lastPosition());
+                }
                 if (!owner.isActive(ReleaseCheck.this)) {
                     completion.run();
                 } else if (response instanceof Response.InProgress) {
@@ -158,9 +161,7 @@ final class ReleaseCheck {
                 } else if (response instanceof Response.Holdings answer && !holdsPage(answer, page)) {
                     sendRequest(owner.createRequest(epoch, partition, page.entries()), position, page, completion);
                 } else if (response instanceof Response.Done || response instanceof Response.Holdings) {
-                    if (response instanceof Response.Done) {
-                        progress.recordPage(member, position, page.lastPosition());
-                    }
+
                     failureCount = 0;
                     confirmNextPage(completion);
                 } else {

@@ -28,8 +28,10 @@ final class Releaser implements ReleaseCheck.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Releaser.class);
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The throttle of each member bounds the load that these cause. */
-    private static final int MAX_ACTIVE_TASKS = 24;
+    /** One partition at a time. Several would share a member's rate, and none would free its space until nearly all are done. */
+    private static final int MAX_ACTIVE_TASKS = 3;
+
+    private static final int MAX_ACTIVE_URGENT_TASKS = 24;
 
     private final NodeContext context;
     private final LocalView view;
@@ -133,7 +135,7 @@ final class Releaser implements ReleaseCheck.Owner {
     }
 
     private void startTasks() {
-        while (!queuedTasks.isEmpty() && activeTaskCount < MAX_ACTIVE_TASKS) {
+        while (!queuedTasks.isEmpty() && activeTaskCount < (isUrgent() ? MAX_ACTIVE_URGENT_TASKS : MAX_ACTIVE_TASKS)) {
             activeTaskCount++;
             queuedTasks.removeFirst().accept(() -> context.loop().execute(this::completeTask));
         }
