@@ -78,7 +78,7 @@ final class Registrar {
             return;
         }
         Endpoint endpoint = request.profile().endpoint();
-        String error = RegistrationValidation.findError(request, ledger.getMap().getPartitionCount());
+        String error = RegistrationValidation.findError(request);
         if (error != null) {
             responder.accept(new Response.Failure(ErrorCode.REGISTRATION_REFUSED, error));
             return;

@@ -17,10 +17,13 @@ final class RegistrationValidation {
 
     private static final int MAX_RELEASE_LENGTH = 255;
 
+    /** A store that has lost its checkpoints does not know the cluster's partition count, and reports all of these as lost. */
+    private static final int MAX_PARTITION_COUNT = 1 << CoordinatorConfig.MAX_PARTITION_BITS;
+
     private RegistrationValidation() {}
 
-    /** Returns why {@code request} is invalid in a cluster of {@code partitionCount} partitions, or null. */
-    static @Nullable String findError(LedgerRequest.Register request, int partitionCount) {
+    /** Returns why {@code request} is invalid, or null. */
+    static @Nullable String findError(LedgerRequest.Register request) {
         NodeProfile profile = request.profile();
         String release = request.version() == null ? "" : request.version().release();
         if (release.length() > MAX_RELEASE_LENGTH) {
@@ -30,10 +33,10 @@ final class RegistrationValidation {
             return "capacityBytes=%d, expected at most %d; set capacity"
                     .formatted(profile.capacityBytes(), MAX_CAPACITY_BYTES);
         }
-        if (request.lostPartitions().size() > partitionCount
+        if (request.lostPartitions().size() > MAX_PARTITION_COUNT
                 || request.lostPartitions().stream()
-                        .anyMatch(partition -> partition < 0 || partition >= partitionCount)) {
-            return "lostPartitions is not a subset of the cluster's %d partitions".formatted(partitionCount);
+                        .anyMatch(partition -> partition < 0 || partition >= MAX_PARTITION_COUNT)) {
+            return "lostPartitions is not a subset of the %d possible partitions".formatted(MAX_PARTITION_COUNT);
         }
         return Stream.of(
                         Names.findNodeError(profile.endpoint().name(), profile.rack(), profile.host()),

@@ -11,10 +11,12 @@ import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.HistoryEntry;
@@ -125,6 +127,21 @@ class CoordinatorTest {
         assertThat(sendRequest(fixture.createRegister(profile, new UUID(9, 9))))
                 .isEqualTo(new Response.Failure(
                         ErrorCode.REGISTRATION_REFUSED, "name has the control character U+000A at index 6"));
+    }
+
+    @Test
+    void registersANodeThatReportsEveryPossiblePartitionAsLost() {
+        var profile = new NodeProfile(new Endpoint("node-9", "a", 1), "", "rack-0", "host-9", 1);
+        var request = new LedgerRequest.Register(
+                fixture.getState().map().clusterId(),
+                profile,
+                new UUID(9, 9),
+                new UUID(9, 1),
+                0,
+                ProcessVersion.CURRENT,
+                IntStream.range(0, 1 << 16).boxed().toList());
+
+        assertThat(sendRequest(request)).isInstanceOf(Response.Registered.class);
     }
 
     @Test
