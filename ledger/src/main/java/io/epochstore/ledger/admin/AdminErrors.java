@@ -20,7 +20,7 @@ final class AdminErrors {
         HttpResponseStatus status = switch (code) {
             case INVALID_REQUEST, UNKNOWN_NODE -> HttpResponseStatus.BAD_REQUEST;
             case UNKNOWN_OPERATION -> HttpResponseStatus.NOT_FOUND;
-            case INVALID_STATE, EPOCH_MISMATCH, IDEMPOTENCY_KEY_REUSED, UNSAFE, CHANGE_IN_PROGRESS ->
+            case INVALID_STATE, EPOCH_MISMATCH, IDEMPOTENCY_KEY_REUSED, UNSAFE, CHANGE_IN_PROGRESS, SUPERSEDED ->
                 HttpResponseStatus.CONFLICT;
             case NOT_LEADER -> HttpResponseStatus.MISDIRECTED_REQUEST;
             case NO_QUORUM -> HttpResponseStatus.SERVICE_UNAVAILABLE;

@@ -7,19 +7,21 @@ import io.epochstore.ledger.raft.rpc.MembershipException;
 import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeRecord;
 import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.RejectionCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Serves {@link Change.ChangeMembers} on the leader. Thread-safe.
  *
- * <p>Raft changes the voters outside the state machine, so the change and its result cannot be one entry. The first attempt
- * binds its key to the present voter set, and every attempt changes only that set, in the term in which it read the key.
- * So the change happens at most once, and never after a stored refusal.
+ * <p>Raft changes the voters in steps outside the state machine, so the change and its result cannot be one entry. The first
+ * attempt stores that it has started. An attempt takes steps only in the term in which it has read that, and only until
+ * another change starts. So no step follows a stored result, or undoes a later change.
  */
 final class MemberChange {
     private final AdminContext context;
@@ -30,7 +32,12 @@ final class MemberChange {
     }
 
     void changeMembers(Change.ChangeMembers change) throws IOException {
-        ChangeKey key = ChangeKey.of(change.idempotencyKey(), "members", change.additions(), change.removedNames());
+        // A change without a key is stored too, since it ends any interrupted one.
+        String idempotencyKey =
+                change.idempotencyKey() == null && context.readState().map().hasVersion3Rules()
+                        ? UUID.randomUUID().toString()
+                        : change.idempotencyKey();
+        ChangeKey key = ChangeKey.of(idempotencyKey, "members", change.additions(), change.removedNames());
         if (key == null) {
             if (executeChange(change, context.member().getStatus()) instanceof ChangeResult.Rejected rejected) {
                 throw AdminErrors.createRejection(rejected.code(), rejected.message());
@@ -52,22 +59,50 @@ final class MemberChange {
         MemberStatus status = context.member().getStatus();
         ChangeResult start = new ChangeResult.Started(status.voterSet().getEntryNumber());
         ChangeResult stored = AdminErrors.unwrapResult(context.recordResult(key, start));
-        if (stored instanceof ChangeResult.Applied) {
+        if (stored instanceof ChangeResult.MembersChanged) {
             return;
         }
         if (!stored.equals(start)) {
-            if (!isReflectedIn(change, status.voterSet())
-                    || status.voterSet().getEntryNumber()
-                            != context.member().getStatus().voterSet().getEntryNumber()) {
-                throw createUnknownOutcome(
-                        "the members have changed since an earlier attempt; list them, and use a new idempotency key");
-            }
+            continueChange(change, key, status);
         } else if (executeChange(change, status) instanceof ChangeResult.Rejected rejected) {
             recordRejection(key, rejected, isRepeat);
             return;
         }
-        // This fails on a leader that has removed itself. The new voter set prevents a repeat all the same.
-        context.recordResult(key, new ChangeResult.Applied());
+        // This fails on a leader that has removed itself. A repeat then finds no step left.
+        context.recordResult(key, new ChangeResult.MembersChanged());
+    }
+
+    /** Takes the remaining steps. The voters have changed since the first attempt, so no failure may deny an effect. */
+    private void continueChange(Change.ChangeMembers change, ChangeKey key, MemberStatus status) throws IOException {
+        VoterSet voterSet = status.voterSet();
+        if (voterSet.getEntryNumber() != context.member().getStatus().voterSet().getEntryNumber()) {
+            throw createUnknownOutcome("the members are changing");
+        }
+        if (isReflectedIn(change, voterSet)) {
+            return;
+        }
+        List<String> remainingNames = voterSet.voters().stream()
+                .map(Voter::name)
+                .distinct()
+                .filter(change.removedNames()::contains)
+                .toList();
+        var remainder = new Change.ChangeMembers(change.additions(), remainingNames, change.idempotencyKey());
+        if (hasLaterChange(key)) {
+            String message =
+                    "another change of the members has followed this one, which may have taken some of its steps; list the members";
+            AdminErrors.unwrapResult(
+                    context.recordResult(key, new ChangeResult.Rejected(RejectionCode.SUPERSEDED, message)));
+        } else if (executeChange(remainder, status) instanceof ChangeResult.Rejected rejected) {
+            throw createUnknownOutcome("it was interrupted, and cannot continue now: " + rejected.message());
+        }
+    }
+
+    private boolean hasLaterChange(ChangeKey key) throws IOException {
+        return context.readState().changeRecords().reversed().stream()
+                .takeWhile(record -> !record.key().equals(key))
+                .map(ChangeRecord::result)
+                .anyMatch(result ->
+                        result instanceof ChangeResult.Started || result instanceof ChangeResult.MembersChanged);
     }
 
     /** Throws, unless another attempt has succeeded. */
@@ -85,7 +120,7 @@ final class MemberChange {
     private ChangeResult executeChange(Change.ChangeMembers change, MemberStatus expectedStatus) {
         try {
             context.member().changeMembers(change.additions(), change.removedNames(), expectedStatus);
-            return new ChangeResult.Applied();
+            return new ChangeResult.MembersChanged();
         } catch (MembershipException e) {
             RejectionCode code = switch (e.getKind()) {
                 case INVALID_REQUEST -> RejectionCode.INVALID_REQUEST;

@@ -22,7 +22,9 @@ final class ChangeDeduplication {
                         && rejected.message().isEmpty())) {
             return replayResult(state, stored);
         }
-        Transition transition = isKeyReused(state, key) ? replayResult(state, createReuseRejection()) : execution.get();
+        Transition transition = isKeyReused(state, key) && !repeatsOperationKey(state, key, command)
+                ? replayResult(state, createReuseRejection())
+                : execution.get();
         ChangeResult result = switch (transition.outcome()) {
             case Outcome.Rejected rejection -> normalizeRejection(command, rejection);
             case Outcome.Decided(Operation operation) ->
@@ -67,9 +69,15 @@ final class ChangeDeduplication {
     private static boolean isKeyReused(LedgerState state, ChangeKey key) {
         return state.changeRecords().stream()
                 .anyMatch(record -> record.key().idempotencyKey().equals(key.idempotencyKey())
-                        // OperationStart compares the requests of operations.
-                        && (record.result() instanceof ChangeResult.Applied
-                                || record.result() instanceof ChangeResult.Started));
+                        && !(record.result() instanceof ChangeResult.Rejected));
+    }
+
+    /** {@link OperationStart} compares the requests of such a key, and ignores their expected epochs. */
+    private static boolean repeatsOperationKey(LedgerState state, ChangeKey key, Command command) {
+        return command instanceof Command.SubmitOperation
+                && state.operations().values().stream()
+                        .anyMatch(operation ->
+                                key.idempotencyKey().equals(operation.request().idempotencyKey()));
     }
 
     private static ChangeResult createReuseRejection() {
@@ -79,7 +87,7 @@ final class ChangeDeduplication {
 
     private static Transition replayResult(LedgerState state, ChangeResult result) {
         Outcome outcome = switch (result) {
-            case ChangeResult.Applied _, ChangeResult.Started _ -> Outcome.APPLIED;
+            case ChangeResult.Applied _, ChangeResult.Started _, ChangeResult.MembersChanged _ -> Outcome.APPLIED;
             case ChangeResult.Rejected(RejectionCode code, String message) ->
                 new Outcome.Rejected(
                         code,

@@ -19,10 +19,14 @@ public sealed interface ChangeResult {
     /**
      * A change of the members has started. This is the only result that a later one replaces.
      *
-     * @param voterSetEntryNumber of the only voters to which an attempt may apply the change
+     * @param voterSetEntryNumber of the voters before its first step
      */
     @Tag(4)
     record Started(long voterSetEntryNumber) implements ChangeResult {}
+
+    /** A change of the members has taken effect. */
+    @Tag(5)
+    record MembersChanged() implements ChangeResult {}
 
     default boolean isRefusal() {
         return this instanceof Rejected || (this instanceof Decided decided && decided.isRefused());

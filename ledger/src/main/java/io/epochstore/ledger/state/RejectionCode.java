@@ -18,5 +18,7 @@ public enum RejectionCode {
     /** A change of the members would endanger the ledger's majority. */
     UNSAFE,
     /** Another change of the members has not ended. */
-    CHANGE_IN_PROGRESS
+    CHANGE_IN_PROGRESS,
+    /** An interrupted change of the members takes no further step, since another has followed it. */
+    SUPERSEDED
 }

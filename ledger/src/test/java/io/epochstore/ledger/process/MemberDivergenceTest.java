@@ -151,7 +151,7 @@ class MemberDivergenceTest {
                 null);
     }
 
-    private static RaftMember getMember(TestLedger ledger, int member) throws ReflectiveOperationException {
+    static RaftMember getMember(TestLedger ledger, int member) throws ReflectiveOperationException {
         return (RaftMember) readField(ledger.getProcess(member), "member");
     }
 

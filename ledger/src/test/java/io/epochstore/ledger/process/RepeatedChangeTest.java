@@ -2,12 +2,23 @@ package io.epochstore.ledger.process;
 
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.epochstore.ledger.log.SubmitResult;
+import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.rpc.MemberAddress;
+import io.epochstore.ledger.raft.rpc.MemberStatus;
+import io.epochstore.ledger.state.ChangeKey;
+import io.epochstore.ledger.state.ChangeResult;
+import io.epochstore.ledger.state.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt that arrives after another attempt of its change was answered, as a paused member delivers it. */
 class RepeatedChangeTest {
@@ -73,5 +84,54 @@ class RepeatedChangeTest {
                             ledger.awaitFresh(follower, "/v1/ledger/members").get("members"))
                     .hasSize(3));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAnInterruptedChangeOfMembersUnlessAnotherHasFollowed(boolean isSuperseded) throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startMembers(4, 5);
+            List<MemberAddress> additions = List.of(ledger.getAddress(4), ledger.getAddress(5));
+            // The state that a leader leaves if it crashes after the first step.
+            waitUntil(
+                    () -> assertThatCode(() -> takeFirstStep(ledger, additions)).doesNotThrowAnyException());
+            if (isSuperseded) {
+                ledger.sendChange(1, "DELETE", "/v1/ledger/members/ledger-4", "")
+                        .requireStatus(200);
+            }
+
+            ledger.sendChange(
+                            1,
+                            "POST",
+                            "/v1/ledger/members",
+                            "{'add': ['%s', '%s']}".formatted(additions.toArray()),
+                            "key")
+                    .requireStatus(isSuperseded ? 409 : 200);
+
+            assertThat(ledger.awaitFresh(1, "/v1/ledger/members").get("members"))
+                    .hasSize(isSuperseded ? 3 : 5);
+        }
+    }
+
+    @Test
+    void refusesTheKeyOfAnOperationForAnotherKindOfChange() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startNode("node-1");
+            new Attempt("key", "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-1']}", 202).sendTo(ledger, 1);
+
+            new Attempt("key", "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", 409).sendTo(ledger, 1);
+        }
+    }
+
+    private static void takeFirstStep(TestLedger ledger, List<MemberAddress> additions) throws Exception {
+        RaftMember leader = MemberDivergenceTest.getMember(ledger, ledger.findLeader(1));
+        MemberStatus status = leader.getStatus();
+        Command start = new Command.RecordChangeResult(
+                ChangeKey.of("key", "members", additions, List.of()),
+                new ChangeResult.Started(status.voterSet().getEntryNumber()));
+        CompletableFuture<SubmitResult> result = new CompletableFuture<>();
+        leader.getLog().submitCommand(start, result::complete);
+        assertThat(result.join()).isInstanceOf(SubmitResult.Committed.class);
+        leader.changeMembers(additions.subList(0, 1), List.of(), status);
     }
 }
