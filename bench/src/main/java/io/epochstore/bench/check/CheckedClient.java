@@ -67,6 +67,7 @@ public final class CheckedClient {
         List<Digest> digests = blobs.stream().map(KnownBlob::digest).toList();
         driver.findMissing(
                 digests,
+                index -> getContent(blobs.get(index)).size(),
                 reply -> handler.accept(
                         reply instanceof Reply.Existence existence
                                 ? checkExistence(blobs, existence)

@@ -7,6 +7,7 @@ import io.epochstore.core.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * The store under test, as one client instance sees it. Confined to that instance's loop. Each call includes the
@@ -22,7 +23,7 @@ public interface BlobDriver {
     /** Reads a blob into {@code verifier}. */
     void getBlob(Digest digest, ContentVerifier verifier, Consumer<Reply> handler);
 
-    void findMissing(List<Digest> digests, Consumer<Reply> handler);
+    void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler);
 
     /** Returns the client's own counters, such as retries and hedged requests. */
     Map<String, Long> getCounters();

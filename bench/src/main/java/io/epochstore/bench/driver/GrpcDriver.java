@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,10 +112,11 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
 
     /** The API reports an undecided blob as missing, so the checks take that for a wrong answer. */
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         var request = FindMissingBlobsRequest.newBuilder()
-                .addAllBlobDigests(digests.stream()
-                        .map(digest -> SizedDigests.createMessage(digest, 0))
+                .addAllBlobDigests(IntStream.range(0, digests.size())
+                        .mapToObj(
+                                index -> SizedDigests.createMessage(digests.get(index), sizeByIndex.applyAsLong(index)))
                         .toList())
                 .build();
         runAttempts(

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -98,7 +99,7 @@ public final class HttpDriver implements BlobDriver {
     }
 
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         byte[] json = Json.MAPPER.writeValueAsBytes(
                 Map.of("digests", digests.stream().map(Digest::toString).toList(), "verify", false));
         Call call = new Call(HttpMethod.POST, null, json.length, handler);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Separate clients on one loop. Each operation goes to a random client, so each client has independent arrivals. */
@@ -34,8 +35,8 @@ public final class MultiClientDriver implements BlobDriver {
     }
 
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
-        chooseClient().findMissing(digests, handler);
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
+        chooseClient().findMissing(digests, sizeByIndex, handler);
     }
 
     @Override

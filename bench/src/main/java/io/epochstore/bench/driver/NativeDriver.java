@@ -21,6 +21,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** The Java client, called directly on its loop. */
 public final class NativeDriver implements BlobDriver {
@@ -64,7 +65,7 @@ public final class NativeDriver implements BlobDriver {
     }
 
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         client.findMissing(
                 digests,
                 Evidence.INDEX,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** Counts the operations of {@code driver} that have no reply yet in {@code pendingCount}. */
 record CountingDriver(BlobDriver driver, LongAdder pendingCount) implements BlobDriver {
@@ -28,8 +29,8 @@ record CountingDriver(BlobDriver driver, LongAdder pendingCount) implements Blob
     }
 
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
-        driver.findMissing(digests, countOperation(handler));
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
+        driver.findMissing(digests, sizeByIndex, countOperation(handler));
     }
 
     @Override

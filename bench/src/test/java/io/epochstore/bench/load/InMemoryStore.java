@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** A store in a map, with one optional defect, that also answers existence checks as its storage nodes would. */
 final class InMemoryStore implements BlobDriver, Transport {
@@ -69,7 +70,7 @@ final class InMemoryStore implements BlobDriver, Transport {
     }
 
     @Override
-    public void findMissing(List<Digest> digests, Consumer<Reply> handler) {
+    public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         List<Digest> missing = digests.stream()
                 .filter(digest ->
                         defect == Defect.FALSE_MISSING || (defect != Defect.FALSE_SAVED && !blobs.containsKey(digest)))
