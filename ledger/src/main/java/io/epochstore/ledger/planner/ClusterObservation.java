@@ -1,5 +1,6 @@
 package io.epochstore.ledger.planner;
 
+import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
@@ -89,6 +90,9 @@ public record ClusterObservation(
         });
         List<Digest> digests = request.digests().stream()
                 .filter(collectUnavailableDigests()::contains)
+                .filter(digest -> request.nodeNames()
+                        .containsAll(
+                                state.map().listNames(SafetyCheck.listAbsentHolderIds(state.map(), List.of(digest)))))
                 .toList();
         return new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions, null);
     }

@@ -36,7 +36,13 @@ final class LossDeclaration {
                 .filter(digest -> !evidence.unavailableDigests().contains(digest))
                 .filter(digest -> !isDeclared(state.map(), digest))
                 .toList();
-        if (!presentDigests.isEmpty()) {
+        List<Integer> absentIds = SafetyCheck.listAbsentHolderIds(state.map(), presentDigests);
+        if (state.map().hasVersion3Rules() && !absentIds.isEmpty()) {
+            List<String> names = state.map().listNames(absentIds);
+            String message = "%s are absent and may have intact copies; bring them back, or declare their loss first"
+                    .formatted(names);
+            blockers.add(new Blocker(Blocker.Code.NOT_LOST, message, names, 0, List.of(), presentDigests));
+        } else if (!presentDigests.isEmpty()) {
             String message = "no node reports these %d digests as unavailable".formatted(presentDigests.size());
             blockers.add(new Blocker(Blocker.Code.NOT_LOST, message, List.of(), 0, List.of(), presentDigests));
         }

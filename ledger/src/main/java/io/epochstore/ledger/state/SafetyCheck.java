@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
@@ -126,6 +127,20 @@ public final class SafetyCheck {
                         .allMatch(id -> type == OperationType.RETIRE
                                 ? permitsRetire(state, partition, id, HolderFilter.ALL, counting)
                                 : permitsStop(map, partition, id, HolderFilter.ALL, counting)));
+    }
+
+    /** Returns the nodes that may hold {@code digests}, but that no fetch waits for: those neither up nor declared lost. */
+    public static List<Integer> listAbsentHolderIds(ClusterMap map, Collection<Digest> digests) {
+        return digests.stream()
+                .filter(_ -> map.hasPlacement())
+                .map(digest -> map.getAssignment(map.getPartition(digest)))
+                .flatMap(assignment ->
+                        Stream.concat(assignment.listAssignedNodeIds().stream(), assignment.formerHolderIds().stream()))
+                .distinct()
+                .filter(id -> map.getNode(id).health() != NodeHealth.UP
+                        && !map.getNode(id).isLossDeclared())
+                .sorted()
+                .toList();
     }
 
     /** Returns the nodes that are not {@code ACTIVE}, and that every partition permits to stop. */

@@ -15,6 +15,7 @@ import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.RequestValidation;
+import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.StateMachine;
 import java.util.Collection;
 import java.util.List;
@@ -86,6 +87,13 @@ final class Advisor {
     }
 
     Advice adviseUnavailableBlobs(Collection<Digest> digests) {
+        List<Integer> absentIds = SafetyCheck.listAbsentHolderIds(state.map(), digests);
+        if (!absentIds.isEmpty()) {
+            Advice advice = adviseCover(absentIds);
+            return new Advice(
+                    "%s may have intact copies. %s".formatted(state.map().listNames(absentIds), advice.text()),
+                    advice.request());
+        }
         return adviseLoss(
                 "Start the absent nodes, or upload the blobs again",
                 new AdvisedRequest(

@@ -13,6 +13,7 @@ import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
 import io.epochstore.ledger.state.HolderFilter;
+import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -200,6 +201,29 @@ class LiveCopyTest {
             assertThat(operation.state()).isEqualTo(OperationState.REFUSED);
             assertThat(operation.blockers()).anyMatch(blocker -> blocker.code().equals("NO_SPACE"));
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void digestIsNotLostWhileAnUndeclaredHolderIsAbsent(int clusterVersion) {
+        fixture = new CoordinatorFixture(3, 3, clusterVersion);
+        List<Digest> digests = List.of(new Digest(0, 0, 0, 1));
+        fixture.nodes.get("node-2").unavailableDigests = digests;
+        fixture.killNodes("node-1");
+
+        assertThat(fixture.getCheck("BLOBS_UNAVAILABLE").request().nodes()).containsExactly("node-1");
+        assertThat(declareLoss(digests).state()).isEqualTo(OperationState.REFUSED);
+
+        submitOperation(OperationType.DECLARE_LOSS, "node-1");
+        fixture.runSeconds(5);
+        assertThat(fixture.getCheck("BLOBS_UNAVAILABLE").request().digests()).isEqualTo(digests);
+        assertThat(declareLoss(digests).state()).isNotEqualTo(OperationState.REFUSED);
+    }
+
+    private OperationStatus declareLoss(List<Digest> digests) {
+        var request = new OperationRequest(OperationType.DECLARE_LOSS, List.of(), digests, "alice", "", null, null);
+        return CoordinatorFixture.getValue(fixture.<AdminResult<OperationStatus>>awaitResult(
+                callback -> fixture.coordinator.getAdmin().submitOperation(request, false, callback)));
     }
 
     private OperationStatus submitOperation(OperationType type, String... names) {
