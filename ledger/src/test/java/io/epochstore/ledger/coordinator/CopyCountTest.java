@@ -30,6 +30,19 @@ class CopyCountTest {
     }
 
     @Test
+    void writesThatTwoFullNodesRefusedEndangerNoSavedBlob() {
+        for (FakeNode full : List.of(node, fixture.nodes.get("node-2"))) {
+            full.freeBytes = 0;
+            full.maxBlobCount = 10;
+            full.laggingPartitions = List.of(0);
+        }
+        fixture.blobsPerPartition = 11;
+        fixture.runSeconds(10);
+
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+    }
+
+    @Test
     void nodeThatHasSpaceAgainIsNoCopyUntilItHasCaughtUp() {
         node.freeBytes = 0;
         node.maxBlobCount = 10;
