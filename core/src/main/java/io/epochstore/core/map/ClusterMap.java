@@ -1,5 +1,6 @@
 package io.epochstore.core.map;
 
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.Digest;
 import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
@@ -137,6 +138,11 @@ public record ClusterMap(
                 .toList();
         return new ClusterMap(
                 clusterId, epoch, partitionBits, settings, newNodes, assignments, lostDigests, clusterVersion);
+    }
+
+    /** Whether {@code node} is safe to stop only once its peers have verified their copies (P8). */
+    public boolean awaitsVerification(NodeInfo node) {
+        return node.state() == NodeState.ENTERING_MAINTENANCE && hasVersion3Rules() && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

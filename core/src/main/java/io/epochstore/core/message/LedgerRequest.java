@@ -49,6 +49,7 @@ public sealed interface LedgerRequest extends Request {
      * @param laggingPartitions the node's current partitions in which sync has been behind for several seconds
      * @param credentials null without TLS
      * @param bootId of the node's machine, or null if that has none
+     * @param unverifiedPartitions those that it has yet to verify for a node that enters maintenance in the map of {@code epoch}
      */
     @Tag(31)
     record Heartbeat(
@@ -65,9 +66,7 @@ public sealed interface LedgerRequest extends Request {
             List<Integer> damagedPartitions,
             List<Integer> laggingPartitions,
             @Nullable CredentialStatus credentials,
-            @Since(3) @Nullable UUID bootId)
-            implements LedgerRequest {
-        public static final int MAX_UNAVAILABLE_DIGESTS = 64;
+            @Since(3) @Nullable UUID bootId, @Since(3) List<Integer> unverifiedPartitions) implements LedgerRequest { public static final int MAX_UNAVAILABLE_DIGESTS = 64;
 
         /** Creates the heartbeat of a node without credentials. */
         public Heartbeat(
@@ -95,9 +94,7 @@ public sealed interface LedgerRequest extends Request {
                     unavailableDigests,
                     holderReports,
                     damagedPartitions,
-                    laggingPartitions,
-                    null,
-                    null);
+                    laggingPartitions, null, null, List.of());
         }
     }
 

@@ -68,7 +68,9 @@ final class AbsenceTimers {
             if (awaitsRepair || node.state().isMaintenance()) {
                 NodeTimers timers = oldTimers.getOrDefault(node.id(), new NodeTimers());
                 timers.down.recordCondition(awaitsRepair, epoch, nowNanos);
-                timers.maintenance.recordCondition(node.state().isMaintenance(), epoch, nowNanos);
+                // Verification can take longer than the maintenance may, and the node runs meanwhile.
+boolean isWaiting = state.map().awaitsVerification(node) && node.health() == NodeHealth.UP;
+timers.maintenance.recordCondition(node.state().isMaintenance() && !isWaiting, epoch, nowNanos);
                 timersByNodeId.put(node.id(), timers);
             }
         }

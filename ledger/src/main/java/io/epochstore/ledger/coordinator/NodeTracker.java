@@ -28,7 +28,8 @@ final class NodeTracker {
     private Set<Integer> damagedPartitions = Set.of();
     private Set<Integer> laggingPartitions = Set.of();
 
-    private long incarnation;
+    private Set<Integer> unverifiedPartitions = Set.of();
+private long incarnation;
     private long adoptedEpoch;
     private LedgerRequest.@Nullable Heartbeat lastHeartbeat;
     private long lastHeardNanos;
@@ -86,6 +87,7 @@ final class NodeTracker {
     private void updateContents(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
         damagedPartitions = Set.copyOf(heartbeat.damagedPartitions());
         laggingPartitions = Set.copyOf(heartbeat.laggingPartitions());
+unverifiedPartitions = Set.copyOf(heartbeat.unverifiedPartitions());
         List<PartitionUsage> partitionUsage = heartbeat.partitionUsage();
         if (partitionUsage != null) {
             usage.addReport(new UsageReport(heartbeat.epoch(), partitionUsage), nowNanos);
@@ -125,7 +127,7 @@ final class NodeTracker {
                 !isRecent && canJudge,
                 isRecent ? traffic : Traffic.NONE,
                 new NodeContents(
-                        usage.getLatestReport(), usage.advanceBaseline(nowNanos), damagedPartitions, laggingPartitions),
+                        usage.getLatestReport(), usage.advanceBaseline(nowNanos), damagedPartitions, laggingPartitions, unverifiedPartitions),
                 pings.getReachability());
     }
 }

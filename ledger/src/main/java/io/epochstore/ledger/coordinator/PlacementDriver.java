@@ -37,7 +37,7 @@ final class PlacementDriver {
     private final LossFence lossFence;
     private boolean isWaitingForGate;
     private BitSet evidence = new BitSet();
-    private List<Set<Integer>> deficientPartitions = List.of();
+    private List<Object> copyReports = List.of();
 
     PlacementDriver(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
@@ -53,23 +53,26 @@ final class PlacementDriver {
 
     /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a removal. */
     void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
-        BitSet newEvidence = new BitSet();
-        List<Set<Integer>> newDeficientPartitions = new ArrayList<>();
+        boolean awaitsVerification = ledger.getMap().nodes().stream().anyMatch(ledger.getMap()::awaitsVerification);
+BitSet newEvidence = new BitSet();
+        List<Object> newCopyReports = new ArrayList<>();
         observations.forEach((nodeId, observed) -> {
-            newDeficientPartitions.add(observed.contents().damagedPartitions());
-            newDeficientPartitions.add(observed.contents().laggingPartitions());
+            newCopyReports.add(observed.contents().damagedPartitions());
+            newCopyReports.add(observed.contents().laggingPartitions());
+newCopyReports.add(observed.contents().unverifiedPartitions());
+newCopyReports.add(awaitsVerification ? observed.adoptedEpoch() : 0);
             newEvidence.set(3 * nodeId, observed.isResponsive());
             newEvidence.set(3 * nodeId + 1, observed.isSilent());
             newEvidence.set(
                     3 * nodeId + 2, ledger.getMap().getNode(nodeId).isRetiring() && observed.hasConfirmedHoldings(0));
         });
-        boolean mayCompleteRemoval = !newDeficientPartitions.equals(deficientPartitions)
+        boolean mayCompleteRemoval = !newCopyReports.equals(copyReports)
                 && !ledger.getState().listActiveOperations().isEmpty();
         if (isWaitingForGate || mayCompleteRemoval || !newEvidence.equals(evidence)) {
             requestPlan();
         }
         evidence = newEvidence;
-        deficientPartitions = newDeficientPartitions;
+        copyReports = newCopyReports;
     }
 
     private boolean startPlan(Runnable onFinished) {

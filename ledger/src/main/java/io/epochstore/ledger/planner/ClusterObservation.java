@@ -1,5 +1,6 @@
 package io.epochstore.ledger.planner;
 
+import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
@@ -44,6 +45,28 @@ public record ClusterObservation(
         return node.isServing()
                 && !node.contents().damagedPartitions().contains(partition)
                 && !node.contents().laggingPartitions().contains(partition);
+    }
+
+    /** Returns the filter that decides by the heartbeats whether a node may stop. */
+    public HolderFilter createStopFilter() {
+        return new HolderFilter() {
+            @Override
+            public boolean isCounted(int nodeId, int partition) {
+                return isSoundHolder(nodeId, partition);
+            }
+
+            @Override
+            public boolean hasVerified(int nodeId, int partition, long epoch) {
+                NodeObservation node = getNode(nodeId);
+                return node.adoptedEpoch() >= epoch && !node.contents().unverifiedPartitions().contains(partition);
+            }
+        };
+    }
+
+    /** Whether a live current member has yet to verify the partition for a maintenance. */
+    public boolean isVerifying(ClusterMap map, int partition) {
+        return map.getAssignment(partition).current().listNodeIds().stream()
+                .anyMatch(id -> map.getNode(id).isLive() && getNode(id).contents().unverifiedPartitions().contains(partition));
     }
 
     /** Returns the evidence for P4: the epoch that each node's present incarnation has reported. */

@@ -10,13 +10,14 @@ import java.util.stream.Stream;
  * @param baselineUsage a report so old that every healthy peer has since copied its blobs and reported them
  * @param damagedPartitions those in which it knows of a damaged or unreadable copy
  * @param laggingPartitions those in which it has for several seconds lacked blobs that a peer lists
+ * @param unverifiedPartitions those that it has yet to verify for a peer's maintenance
  */
 public record NodeContents(
         UsageReport latestUsage,
         UsageReport baselineUsage,
         Set<Integer> damagedPartitions,
-        Set<Integer> laggingPartitions) {
-    public static final NodeContents UNKNOWN = new NodeContents(UsageReport.NONE, UsageReport.NONE, Set.of(), Set.of());
+        Set<Integer> laggingPartitions, Set<Integer> unverifiedPartitions) {
+    public static final NodeContents UNKNOWN = new NodeContents(UsageReport.NONE, UsageReport.NONE, Set.of(), Set.of(), Set.of());
 
     /** Returns the damaged and the lagging partitions, in ascending order. */
     List<Integer> listDeficientPartitions() {

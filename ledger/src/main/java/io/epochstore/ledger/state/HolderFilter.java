@@ -5,4 +5,9 @@ public interface HolderFilter {
     HolderFilter ALL = (_, _) -> true;
 
     boolean isCounted(int nodeId, int partition);
+
+    /** Whether the node has verified its copies for the nodes that enter maintenance in {@code epoch}. */
+    default boolean hasVerified(int nodeId, int partition, long epoch) {
+        return true;
+    }
 }

@@ -66,9 +66,10 @@ public final class SafetyCheck {
             ClusterMap map, int partition, int nodeId, HolderFilter filter, CopyCounting counting) {
         Assignment assignment = map.getAssignment(partition);
         NodeInfo node = map.getNode(nodeId);
-        IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
+        long requiredEpoch = Math.max(node.stopRequestEpoch(), assignment.current().startEpoch());
+IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition) && (!map.awaitsVerification(node) || filter.hasVerified(id, partition, requiredEpoch));
         if (assignment.isAssignedTo(nodeId)) {
-            return node.state().isMaintenance() && hasStopEvidence(assignment, node.stopRequestEpoch(), isCounted);
+            return node.state().isMaintenance() && hasStopEvidence(assignment, requiredEpoch, isCounted);
         }
         return !assignment.formerHolderIds().contains(nodeId)
                 || node.isLossDeclared()
@@ -79,8 +80,7 @@ public final class SafetyCheck {
      * Two live members are not enough: each must have synced since the request, which a peer that is dead but not yet
      * {@code DOWN} cannot do.
      */
-    private static boolean hasStopEvidence(Assignment assignment, long requestEpoch, IntPredicate isCounted) {
-        long requiredEpoch = Math.max(requestEpoch, assignment.current().startEpoch());
+    private static boolean hasStopEvidence(Assignment assignment, long requiredEpoch, IntPredicate isCounted) {
         int count = 0;
         for (int nodeId : assignment.current().listNodeIds()) {
             if (isCounted.test(nodeId) && assignment.getSyncedEpoch(nodeId) >= requiredEpoch) {
