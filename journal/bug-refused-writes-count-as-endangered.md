@@ -8,7 +8,9 @@
 
 **Fix.** Lag and counts no longer lower what the write quorum proves. See [the copy rule](copy-rule.md).
 
-**Cost.** None.
+**Still open** once both full nodes have restarted, which the script does. They cannot fetch the unsaved writes, and so never sync again. To
+the ledger, such a write looks exactly like a saved blob whose second copy was lost with an old disk, so 1 is the highest safe count. It ends
+when they have space.
 
 **Test.** `CopyCountTest.writesThatTwoFullNodesRefusedEndangerNoSavedBlob`. `bin/reproduce refused-writes-count-as-endangered` shows it on
 real processes.

@@ -302,7 +302,8 @@ public final class StorageNode implements RequestHandler {
                     context.store().listDamagedPartitions(),
                     sync.listLaggingPartitions(),
                     config.credentialStatus().get(),
-                    config.bootId());
+                    config.bootId(),
+                    sync.listUnverifiedPartitions());
         }
 
         @Override

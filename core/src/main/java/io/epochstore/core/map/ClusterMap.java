@@ -1,10 +1,10 @@
 package io.epochstore.core.map;
 
-import io.epochstore.core.settings.Setting;
 import io.epochstore.core.Digest;
 import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
@@ -142,7 +142,9 @@ public record ClusterMap(
 
     /** Whether {@code node} is safe to stop only once its peers have verified their copies (P8). */
     public boolean awaitsVerification(NodeInfo node) {
-        return node.state() == NodeState.ENTERING_MAINTENANCE && hasVersion3Rules() && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
+        return node.state() == NodeState.ENTERING_MAINTENANCE
+                && hasVersion3Rules()
+                && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

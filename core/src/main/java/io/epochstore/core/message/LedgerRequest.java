@@ -66,7 +66,10 @@ public sealed interface LedgerRequest extends Request {
             List<Integer> damagedPartitions,
             List<Integer> laggingPartitions,
             @Nullable CredentialStatus credentials,
-            @Since(3) @Nullable UUID bootId, @Since(3) List<Integer> unverifiedPartitions) implements LedgerRequest { public static final int MAX_UNAVAILABLE_DIGESTS = 64;
+            @Since(3) @Nullable UUID bootId,
+            @Since(3) List<Integer> unverifiedPartitions)
+            implements LedgerRequest {
+        public static final int MAX_UNAVAILABLE_DIGESTS = 64;
 
         /** Creates the heartbeat of a node without credentials. */
         public Heartbeat(
@@ -94,7 +97,10 @@ public sealed interface LedgerRequest extends Request {
                     unavailableDigests,
                     holderReports,
                     damagedPartitions,
-                    laggingPartitions, null, null, List.of());
+                    laggingPartitions,
+                    null,
+                    null,
+                    List.of());
         }
     }
 

@@ -13,7 +13,10 @@ public enum Setting {
     MAINTENANCE_TIMEOUT(Unit.DURATION, "1h", "Time after which the data of a node in maintenance is copied again."),
     /** Costs each maintenance a read of twice the nodes' data. See {@code journal/bug-safe-to-stop-with-one-corrupt-copy.md}. */
     @Since(3)
-    MAINTENANCE_VERIFICATION(Unit.COUNT, "1", "Whether peers verify their copies before a node is safe to stop; with 0, unknown damage counts as a copy."),
+    MAINTENANCE_VERIFICATION(
+            Unit.COUNT,
+            "1",
+            "Whether peers verify their copies before a node is safe to stop; with 0, unknown damage counts as a copy."),
     LEASE_TIME(Unit.DURATION, "0s", "How long an answer of the ledger's majority permits writes."),
     MAJORITY_PROBE_RATE(Unit.COUNT, "40000", "The majority probes per second that one ledger member is to answer."),
     REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),

@@ -29,7 +29,7 @@ final class NodeTracker {
     private Set<Integer> laggingPartitions = Set.of();
 
     private Set<Integer> unverifiedPartitions = Set.of();
-private long incarnation;
+    private long incarnation;
     private long adoptedEpoch;
     private LedgerRequest.@Nullable Heartbeat lastHeartbeat;
     private long lastHeardNanos;
@@ -87,7 +87,7 @@ private long incarnation;
     private void updateContents(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
         damagedPartitions = Set.copyOf(heartbeat.damagedPartitions());
         laggingPartitions = Set.copyOf(heartbeat.laggingPartitions());
-unverifiedPartitions = Set.copyOf(heartbeat.unverifiedPartitions());
+        unverifiedPartitions = Set.copyOf(heartbeat.unverifiedPartitions());
         List<PartitionUsage> partitionUsage = heartbeat.partitionUsage();
         if (partitionUsage != null) {
             usage.addReport(new UsageReport(heartbeat.epoch(), partitionUsage), nowNanos);
@@ -127,7 +127,11 @@ unverifiedPartitions = Set.copyOf(heartbeat.unverifiedPartitions());
                 !isRecent && canJudge,
                 isRecent ? traffic : Traffic.NONE,
                 new NodeContents(
-                        usage.getLatestReport(), usage.advanceBaseline(nowNanos), damagedPartitions, laggingPartitions, unverifiedPartitions),
+                        usage.getLatestReport(),
+                        usage.advanceBaseline(nowNanos),
+                        damagedPartitions,
+                        laggingPartitions,
+                        unverifiedPartitions),
                 pings.getReachability());
     }
 }

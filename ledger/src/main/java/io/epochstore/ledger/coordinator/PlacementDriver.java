@@ -19,7 +19,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
@@ -54,13 +53,13 @@ final class PlacementDriver {
     /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a removal. */
     void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
         boolean awaitsVerification = ledger.getMap().nodes().stream().anyMatch(ledger.getMap()::awaitsVerification);
-BitSet newEvidence = new BitSet();
+        BitSet newEvidence = new BitSet();
         List<Object> newCopyReports = new ArrayList<>();
         observations.forEach((nodeId, observed) -> {
             newCopyReports.add(observed.contents().damagedPartitions());
             newCopyReports.add(observed.contents().laggingPartitions());
-newCopyReports.add(observed.contents().unverifiedPartitions());
-newCopyReports.add(awaitsVerification ? observed.adoptedEpoch() : 0);
+            newCopyReports.add(observed.contents().unverifiedPartitions());
+            newCopyReports.add(awaitsVerification ? observed.adoptedEpoch() : 0);
             newEvidence.set(3 * nodeId, observed.isResponsive());
             newEvidence.set(3 * nodeId + 1, observed.isSilent());
             newEvidence.set(

@@ -1,16 +1,17 @@
 package io.epochstore.ledger.planner;
 
-import io.epochstore.ledger.state.HolderFilter;
-import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.SafetyCheck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,8 @@ public record ClusterObservation(
             @Override
             public boolean hasVerified(int nodeId, int partition, long epoch) {
                 NodeObservation node = getNode(nodeId);
-                return node.adoptedEpoch() >= epoch && !node.contents().unverifiedPartitions().contains(partition);
+                return node.adoptedEpoch() >= epoch
+                        && !node.contents().unverifiedPartitions().contains(partition);
             }
         };
     }
@@ -66,7 +68,8 @@ public record ClusterObservation(
     /** Whether a live current member has yet to verify the partition for a maintenance. */
     public boolean isVerifying(ClusterMap map, int partition) {
         return map.getAssignment(partition).current().listNodeIds().stream()
-                .anyMatch(id -> map.getNode(id).isLive() && getNode(id).contents().unverifiedPartitions().contains(partition));
+                .anyMatch(id -> map.getNode(id).isLive()
+                        && getNode(id).contents().unverifiedPartitions().contains(partition));
     }
 
     /** Returns the evidence for P4: the epoch that each node's present incarnation has reported. */

@@ -16,8 +16,10 @@ public record NodeContents(
         UsageReport latestUsage,
         UsageReport baselineUsage,
         Set<Integer> damagedPartitions,
-        Set<Integer> laggingPartitions, Set<Integer> unverifiedPartitions) {
-    public static final NodeContents UNKNOWN = new NodeContents(UsageReport.NONE, UsageReport.NONE, Set.of(), Set.of(), Set.of());
+        Set<Integer> laggingPartitions,
+        Set<Integer> unverifiedPartitions) {
+    public static final NodeContents UNKNOWN =
+            new NodeContents(UsageReport.NONE, UsageReport.NONE, Set.of(), Set.of(), Set.of());
 
     /** Returns the damaged and the lagging partitions, in ascending order. */
     List<Integer> listDeficientPartitions() {

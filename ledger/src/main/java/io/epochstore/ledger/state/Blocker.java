@@ -44,8 +44,10 @@ public record Blocker(
         /** Needs no action: a declared loss takes effect once a majority of the ledger has applied it (P9). */
         @Since(2)
         AWAITING_FENCE,
- /** The peers of a node that enters maintenance are verifying their copies. */
- @Since(3) AWAITING_VERIFICATION }
+        /** The peers of a node that enters maintenance are verifying their copies. */
+        @Since(3)
+        AWAITING_VERIFICATION
+    }
 
     public static Blocker create(Code code, String message, Collection<String> nodes, List<Integer> partitions) {
         List<Integer> listed = partitions.stream().limit(MAX_LISTED_PARTITIONS).toList();

@@ -66,8 +66,11 @@ public final class SafetyCheck {
             ClusterMap map, int partition, int nodeId, HolderFilter filter, CopyCounting counting) {
         Assignment assignment = map.getAssignment(partition);
         NodeInfo node = map.getNode(nodeId);
-        long requiredEpoch = Math.max(node.stopRequestEpoch(), assignment.current().startEpoch());
-IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition) && (!map.awaitsVerification(node) || filter.hasVerified(id, partition, requiredEpoch));
+        long requiredEpoch =
+                Math.max(node.stopRequestEpoch(), assignment.current().startEpoch());
+        IntPredicate isCounted = id -> map.getNode(id).isLive()
+                && filter.isCounted(id, partition)
+                && (!map.awaitsVerification(node) || filter.hasVerified(id, partition, requiredEpoch));
         if (assignment.isAssignedTo(nodeId)) {
             return node.state().isMaintenance() && hasStopEvidence(assignment, requiredEpoch, isCounted);
         }

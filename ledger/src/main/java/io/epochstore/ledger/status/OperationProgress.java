@@ -104,8 +104,12 @@ public final class OperationProgress {
                     + operation.epoch();
             return List.of(Blocker.create(Blocker.Code.AWAITING_FENCE, message, map.listNames(nodeIds), List.of()));
         }
-        if (operation.getType() == OperationType.MAINTENANCE) { return listVerificationWaits(); }
-if (operation.getType() != OperationType.RETIRE) { return List.of(); }
+        if (operation.getType() == OperationType.MAINTENANCE) {
+            return listVerificationWaits();
+        }
+        if (operation.getType() != OperationType.RETIRE) {
+            return List.of();
+        }
 
         List<Integer> releasingIds =
                 nodeIds.stream().filter(id -> !map.getNode(id).isGone()).toList();
@@ -122,9 +126,13 @@ if (operation.getType() != OperationType.RETIRE) { return List.of(); }
     }
 
     private List<Blocker> listVerificationWaits() {
-        List<Integer> partitions = pendingPartitions.stream().filter(partition -> observation.isVerifying(map, partition)).toList();
+        List<Integer> partitions = pendingPartitions.stream()
+                .filter(partition -> observation.isVerifying(map, partition))
+                .toList();
         String message = "peers read and verify their copies of %d partitions".formatted(partitions.size());
-        return partitions.isEmpty() ? List.of() : List.of(Blocker.create(Blocker.Code.AWAITING_VERIFICATION, message, List.of(), partitions));
+        return partitions.isEmpty()
+                ? List.of()
+                : List.of(Blocker.create(Blocker.Code.AWAITING_VERIFICATION, message, List.of(), partitions));
     }
 
     /** Whether a retiring node may hold partitions that do not list it as a former holder. */
@@ -195,7 +203,8 @@ if (operation.getType() != OperationType.RETIRE) { return List.of(); }
     }
 
     private boolean permitsStop(int partition) {
-        return nodeIds.stream().allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation.createStopFilter()));
+        return nodeIds.stream()
+                .allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation.createStopFilter()));
     }
 
     private boolean awaitsDeclaredLoss(int partition) {

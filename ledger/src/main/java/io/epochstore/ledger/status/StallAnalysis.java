@@ -94,7 +94,10 @@ final class StallAnalysis {
         checkDigests(partitions);
         boolean isPaused = map.settings().getValue(Setting.REPAIR_NODE_RATE) == 0
                 || map.settings().getValue(Setting.REPAIR_CLUSTER_RATE) == 0;
-        if (isPaused && partitions.stream().anyMatch(partition -> type != OperationType.MAINTENANCE || observation.isVerifying(map, partition))) {
+        if (isPaused
+                && partitions.stream()
+                        .anyMatch(partition ->
+                                type != OperationType.MAINTENANCE || observation.isVerifying(map, partition))) {
             String message = "repair_node_rate or repair_cluster_rate is 0";
             blockers.add(Blocker.create(Blocker.Code.REPAIR_PAUSED, message, List.of(), List.of()));
         }

@@ -7,6 +7,7 @@ import static io.epochstore.core.map.OperationType.RETIRE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;

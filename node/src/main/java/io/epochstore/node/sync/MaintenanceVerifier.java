@@ -1,12 +1,12 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.store.index.CopyState;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.index.CopyState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +34,11 @@ final class MaintenanceVerifier {
     /** The epoch in which the last complete pass through each partition began. */
     private final Map<Integer, Long> verifiedEpochs = new HashMap<>();
 
-    MaintenanceVerifier(NodeContext context, AssignedPartitions assignedPartitions, CopyVerifier verifier, Runnable completionListener) {
+    MaintenanceVerifier(
+            NodeContext context,
+            AssignedPartitions assignedPartitions,
+            CopyVerifier verifier,
+            Runnable completionListener) {
         this.context = context;
         this.assignedPartitions = assignedPartitions;
         this.verifier = verifier;
@@ -70,7 +74,9 @@ final class MaintenanceVerifier {
 
     /** A node that is not live counts for no other, and so reads nothing. */
     private boolean isCancelled(int partition) {
-        return !unverifiedPartitions.contains(partition) || !context.view().isRegistered() || !context.view().getSelf().isLive();
+        return !unverifiedPartitions.contains(partition)
+                || !context.view().isRegistered()
+                || !context.view().getSelf().isLive();
     }
 
     private void startPasses() {
@@ -80,7 +86,9 @@ final class MaintenanceVerifier {
                 return;
             }
             if (activePartitions.add(partition)) {
-                context.store().awaitWrites(() -> context.loop().execute(() -> verifyPage(partition, epoch, LogPosition.START)));
+                context.store()
+                        .awaitWrites(
+                                () -> context.loop().execute(() -> verifyPage(partition, epoch, LogPosition.START)));
             }
         }
     }

@@ -29,6 +29,7 @@ public final class SyncService {
     private final HolderReporter holderReporter;
     private final Releaser releaser;
     private final ReleaseConfirmer confirmer;
+    private final MaintenanceVerifier maintenanceVerifier;
     private long incarnation;
 
     /**
@@ -58,6 +59,7 @@ public final class SyncService {
         holderReporter = new HolderReporter(context, assignedPartitions);
         releaser = new Releaser(context, holderReporter::invalidateReports);
         confirmer = new ReleaseConfirmer(context, fetcher, urgentVerifier, backgroundVerifier);
+        maintenanceVerifier = new MaintenanceVerifier(context, assignedPartitions, urgentVerifier, reportListener);
         unavailableBlobs.addDiscardListener(puller::restartPartition);
         unavailableBlobs.addDiscardListener(_ -> holderReporter.invalidateReports());
         context.view().addListener(_ -> followIncarnation());
@@ -136,6 +138,11 @@ public final class SyncService {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns the partitions that this node has yet to verify for a peer's maintenance. */
+    public List<Integer> listUnverifiedPartitions() {
+        return maintenanceVerifier.listUnverifiedPartitions();
     }
 
     /** Returns blobs that every reachable holder recently failed to supply. */

@@ -31,18 +31,29 @@ class MaintenanceVerificationTest {
             Simulation simulation = new Simulation(environment, new ClusterShape(3, 0, 3, 3, 1, settings));
             Cluster cluster = simulation.cluster;
             Client client = new Client(cluster, simulation.checkers, "client");
-            List<Digest> digests = Stream.generate(() -> environment.createBlob(100)).limit(600).toList();
+            List<Digest> digests = Stream.generate(() -> environment.createBlob(100))
+                    .limit(600)
+                    .toList();
             digests.forEach(digest -> client.putBlob(digest, _ -> {}));
             simulation.waitUntil("the writes end", TIMEOUT, client::isIdle);
             environment.scheduler.runFor(Duration.ofSeconds(3));
             List<Digest> corruptDigests = List.of(digests.getFirst(), digests.getLast());
             corruptDigests.forEach(cluster.getMachine("B").getDirectory()::corruptCopy);
 
-            simulation.operator.submitOperation(cluster.log.findLeader(), OperationType.MAINTENANCE, List.of("A"), _ -> {});
-            simulation.waitUntil("A is in maintenance", TIMEOUT, () -> cluster.getMap().findNode("A").state() == NodeState.MAINTENANCE);
+            simulation.operator.submitOperation(
+                    cluster.log.findLeader(), OperationType.MAINTENANCE, List.of("A"), _ -> {});
+            simulation.waitUntil(
+                    "A is in maintenance",
+                    TIMEOUT,
+                    () -> cluster.getMap().findNode("A").state() == NodeState.MAINTENANCE);
 
-            assertThat(corruptDigests).allMatch(digest -> cluster.getMachine("B").getDirectory().hasIntactCopy(digest) == isEnabled);
-            assertThat(cluster.log.getState().getNodeRecord(cluster.getMap().findNode("A").id()).isMaintenanceExpired()).isFalse();
+            assertThat(corruptDigests)
+                    .allMatch(digest -> cluster.getMachine("B").getDirectory().hasIntactCopy(digest) == isEnabled);
+            assertThat(cluster.log
+                            .getState()
+                            .getNodeRecord(cluster.getMap().findNode("A").id())
+                            .isMaintenanceExpired())
+                    .isFalse();
         });
 
         assertThat(result.violation()).isNull();
