@@ -17,6 +17,7 @@ import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.StateMachine;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -111,6 +112,26 @@ final class Advisor {
                 request);
     }
 
+    /** Adds what the members would answer if they were asked to sync: one with known damage or lag would not confirm. */
+    private AdmissionEvidence predictSync(OperationRequest request, AdmissionEvidence evidence) {
+        if (!request.type().isRemoval() || !state.map().hasVersion3Rules()) {
+            return evidence;
+        }
+        NavigableMap<Integer, List<Integer>> partitionsByNodeId = new TreeMap<>();
+        RemovalAdmission.forRequest(state, request, evidence).listPartitions().stream()
+                .sorted()
+                .forEach(partition -> {
+                    for (int nodeId : state.map().getAssignment(partition).listAssignedNodeIds()) {
+                        if (observation.isSoundHolder(nodeId, partition)) {
+                            partitionsByNodeId
+                                    .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                                    .add(partition);
+                        }
+                    }
+                });
+        return evidence.withSync(new AdmissionEvidence.SyncResult(state.getEpoch(), partitionsByNodeId));
+    }
+
     /** Returns the code with which the ledger would refuse the request, or null. */
     private @Nullable String findRefusal(AdvisedRequest advised) {
         var request = new OperationRequest(
@@ -121,7 +142,7 @@ final class Advisor {
                         && observation.getNode(node.id()).isServing())
                 .forEach(node -> responders.put(node.id(), node.incarnation()));
 
-        AdmissionEvidence evidence = observation.createEvidence(state, request, responders);
+        AdmissionEvidence evidence = predictSync(request, observation.createEvidence(state, request, responders));
         Command command = new Command.SubmitOperation(
                 0,
                 request,
