@@ -2,6 +2,8 @@ package io.epochstore.ledger.status;
 
 import io.epochstore.admin.api.AdvisedRequest;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.OperationState;
@@ -112,13 +114,16 @@ final class Advisor {
                 request);
     }
 
-    /** Adds what the members would answer if they were asked to sync: one with known damage or lag would not confirm. */
+    /** Adds what the members would answer if they were asked to sync: none confirms without a cover, or with known damage or lag. */
     private AdmissionEvidence predictSync(OperationRequest request, AdmissionEvidence evidence) {
         if (!request.type().isRemoval() || !state.map().hasVersion3Rules()) {
             return evidence;
         }
         NavigableMap<Integer, List<Integer>> partitionsByNodeId = new TreeMap<>();
+        ClusterMap map = state.map().withFailedNodes(node -> node.health() == NodeHealth.DOWN);
         RemovalAdmission.forRequest(state, request, evidence).listPartitions().stream()
+                .filter(partition -> CoverRule.coversAllSets(
+                        map, map.getAssignment(partition), id -> evidence.hasResponded(map.getNode(id))))
                 .sorted()
                 .forEach(partition -> {
                     for (int nodeId : state.map().getAssignment(partition).listAssignedNodeIds()) {

@@ -305,7 +305,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 node.damagedPartitions,
                 node.laggingPartitions,
                 node.credentials,
-                null);
+                null,
+                List.of());
         coordinator.handleRequest(heartbeat, _ -> {});
     }
 

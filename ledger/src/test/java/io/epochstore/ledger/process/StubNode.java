@@ -12,6 +12,7 @@ import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
@@ -146,6 +147,8 @@ final class StubNode implements AutoCloseable {
             case Request.GetInventory _ ->
                 new Response.Inventory(
                         maps.getEpoch(), registration.storeId(), List.of(), ProcessVersion.CURRENT, false);
+            case SyncRequest.SyncPartitions sync ->
+                new Response.Inventory(maps.getEpoch(), registration.storeId(), sync.partitions(), null, false);
             case BlobRequest.CheckDigests check ->
                 new Response.Holdings(
                         maps.getEpoch(),
