@@ -24,12 +24,19 @@ public final class LogTail {
     private final List<LogEntryProto> entries;
     private final VoterSet voterSet;
     private final RatisStateMachine stateMachine;
+    private final LogSummaryCache summaryCache;
 
-    LogTail(AppliedState applied, List<LogEntryProto> entries, VoterSet voterSet, RatisStateMachine stateMachine) {
+    LogTail(
+            AppliedState applied,
+            List<LogEntryProto> entries,
+            VoterSet voterSet,
+            RatisStateMachine stateMachine,
+            LogSummaryCache summaryCache) {
         this.applied = applied;
         this.entries = entries;
         this.voterSet = voterSet;
         this.stateMachine = stateMachine;
+        this.summaryCache = summaryCache;
     }
 
     /** Returns the last state up to {@code maxEpoch}, or the applied one if that is later. */
@@ -58,6 +65,11 @@ public final class LogTail {
     }
 
     public LogSummary summarizeLog() {
+        return summaryCache.computeIfAbsent(
+                new LogSummaryCache.Key(applied.entry(), getLastEntry(), voterSet), this::computeSummary);
+    }
+
+    private LogSummary computeSummary() {
         long committedIndex = findCommittedIndex();
         LedgerState state = applied.state();
         List<List<NodeInfo>> witnessLists = new ArrayList<>(List.of(listWitnesses(state)));

@@ -71,6 +71,7 @@ public final class RatisReplica implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
+    private final LogSummaryCache summaryCache = new LogSummaryCache();
 
     /** Ratis blocks the proposer while it appends. One thread also keeps the proposals in order. */
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(
@@ -219,7 +220,7 @@ public final class RatisReplica implements Closeable {
         } catch (IllegalStateException e) {
             throw new IOException("cannot read the log: " + e.getMessage(), e);
         }
-        LogTail tail = new LogTail(applied, entries, getVoterSet(), stateMachine);
+        LogTail tail = new LogTail(applied, entries, getVoterSet(), stateMachine, summaryCache);
         if (tail.getLastEntry().compareTo(lastEntry) < 0) {
             throw new IOException("the log was truncated or purged while it was read");
         }

@@ -10,6 +10,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.rpc.EntryId;
+import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberReply;
@@ -341,6 +342,22 @@ class MemberLifeCycleTest {
 
             assertThat(failure.getNow(""))
                     .contains(ProcessVersion.CURRENT.toString(), "cannot apply log index=1", "99");
+        }
+    }
+
+    /** After a restart, every member asks one of them for its summary, and asks again after a timeout. */
+    @Test
+    void replaysAnUnchangedLogForOnlyOneSummary() throws IOException {
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+            LogEntryProto firstEntry = createConfigurationEntry(0, List.of(leader));
+            replica.handleCall(createAppend(TERM, 0, List.of(firstEntry)));
+
+            LogSummary summary = replica.getTail().summarizeLog();
+            assertThat(replica.getTail().summarizeLog()).isSameAs(summary);
+
+            replica.handleCall(createAppend(TERM, 1, List.of(createConfigurationEntry(1, List.of(leader)))));
+            assertThat(replica.getTail().summarizeLog().lastEntry().index()).isEqualTo(1);
         }
     }
 
