@@ -10,7 +10,6 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +97,18 @@ class ChunkCacheTest extends ServiceTestBase {
         assertThat(verifyContent(digest, content, TransferMemory.BLOCK_BYTES)).isTrue();
     }
 
+    @Test
+    void comparesUncachedPartsWithTheFingerprintOfACachedBlob() {
+        byte[] content = createContent(BLOB_BYTES);
+        Digest digest = saveBlob(content).digest();
+        downloadBlob(digest, 2 * ChunkCache.MIN_DEMAND);
+        byte[] damaged = content.clone();
+        damaged[Limits.CHUNK_BYTES] ^= 1;
+
+        assertThat(verifyContent(digest, damaged, TransferMemory.BLOCK_BYTES)).isFalse();
+        assertThat(verifyContent(digest, content, TransferMemory.BLOCK_BYTES)).isTrue();
+    }
+
     private boolean verifyContent(Digest digest, byte[] content, int partBytes) {
         DownloadVerifier verifier = service.fingerprints.createVerifier(loop, digest, content.length);
         var consumedBytes = new AtomicInteger();
@@ -115,27 +126,11 @@ class ChunkCacheTest extends ServiceTestBase {
 
     private void downloadBlob(Digest digest, int downloadCount) {
         for (int count = 0; count < downloadCount; count++) {
-            MessageDigest hasher = Digest.createHasher();
-            List<GetResult> results = new ArrayList<>();
-            Download.Listener listener = new Download.Listener() {
-                @Override
-                public void beginBlob(long size) {}
-
-                @Override
-                public void writeChunk(Payload content, Runnable onWritten) {
-                    content.forEachPart(hasher::update);
-                    onWritten.run();
-                }
-
-                @Override
-                public void handleResult(GetResult result) {
-                    results.add(result);
-                }
-            };
+            var listener = new HashingListener();
             service.createDownload(digest, ByteRange.WHOLE, listener).start();
-            waitUntil(() -> !results.isEmpty());
-            assertThat(results.getFirst()).isInstanceOf(GetResult.Found.class);
-            assertThat(Digest.fromBytes(hasher.digest())).isEqualTo(digest);
+            waitUntil(() -> listener.result != null);
+            assertThat(listener.result).isInstanceOf(GetResult.Found.class);
+            assertThat(listener.computeDigest()).isEqualTo(digest);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.disk.DiskFullException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -199,6 +200,23 @@ public final class SimulatedDisk implements Disk {
         for (BlobLocation location : BlobLocation.findIntactCopies(files, digest, content)) {
             Objects.requireNonNull(files.get(location.fileName()))
                     .flipDurableBit((location.endPosition() - 1L) * Byte.SIZE);
+        }
+    }
+
+    /** Changes the last 9 bytes of each intact copy of a blob, so that the CRC32C and the CRC32 of its last chunk stay the same. */
+    public void corruptBlobPreservingChecksums(Digest digest, byte[] content) {
+        BigInteger crc32c = BigInteger.valueOf(0x105ec76f1L);
+        BigInteger crc32 = BigInteger.valueOf(0x1db710641L);
+        for (BlobLocation location : BlobLocation.findIntactCopies(files, digest, content)) {
+            long firstBitIndex = (location.endPosition() - 9L) * Byte.SIZE;
+            // Adds the product of the two reflected polynomials.
+            for (int left = 0; left <= Integer.SIZE; left++) {
+                for (int right = 0; right <= Integer.SIZE; right++) {
+                    if (crc32c.testBit(left) && crc32.testBit(right)) {
+                        flipBit(location.fileName(), firstBitIndex + left + right);
+                    }
+                }
+            }
         }
     }
 

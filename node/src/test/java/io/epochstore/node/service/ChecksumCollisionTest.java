@@ -1,0 +1,97 @@
+package io.epochstore.node.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.Failed;
+import io.epochstore.client.GetResult;
+import io.epochstore.client.routing.Route;
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.message.BlobRequest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Downloads of a blob of which one copy has damage that preserves its CRC32C and its CRC32. */
+class ChecksumCollisionTest extends ServiceTestBase {
+    private static final int LARGE_BYTES = 3 * Limits.CHUNK_BYTES - 7;
+    private static final int HOT_DOWNLOAD_COUNT = 2 * ChunkCache.MIN_DEMAND;
+
+    private byte[] content;
+    private Digest digest;
+
+    @Override
+    long getCacheBytes() {
+        return 2L * LARGE_BYTES;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, HOT_DOWNLOAD_COUNT})
+    void repeatedDownloadNeverSucceedsWithWrongBytes(int earlierDownloadCount) {
+        saveContent(LARGE_BYTES);
+        for (int count = 0; count < earlierDownloadCount; count++) {
+            assertThat(downloadSuffix(0)).isInstanceOf(GetResult.Found.class);
+        }
+        service.chunks.discardBlob(digest);
+        scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(downloadSuffix(0)).isInstanceOf(GetResult.Found.class);
+        corruptPrimaryCopy();
+
+        assertThat(downloadSuffix(0)).isInstanceOf(Failed.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1", "200000, 199000", "3145721, 2097152", "3145721, 3145000"})
+    void rangeComesFromAnIntactCopy(int size, int offset) {
+        saveContent(size);
+        corruptPrimaryCopy();
+
+        assertThat(downloadSuffix(offset)).isInstanceOf(GetResult.Found.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void hotRangeIsCachedAndUsesNoChunkThatAWholeDownloadLoaded(int corruptNodeId) {
+        saveContent(LARGE_BYTES);
+        disks.get(corruptNodeId).corruptBlobPreservingChecksums(digest, content);
+        var handler = new CacheHandler(loop, (_, _) -> {});
+        handler.attachCache(service.chunks);
+        handler.handleRequest(new BlobRequest.Read(1, digest, 0, 1, false, LARGE_BYTES), _ -> {});
+        waitUntil(() -> service.chunks.findBlobSize(digest, LARGE_BYTES - 1) == LARGE_BYTES);
+
+        for (int count = 0; count < HOT_DOWNLOAD_COUNT; count++) {
+            sentRequests.clear();
+            assertThat(downloadSuffix(LARGE_BYTES - 100)).isInstanceOf(GetResult.Found.class);
+        }
+        assertThat(listSentRequests(BlobRequest.class)).isEmpty();
+    }
+
+    private void saveContent(int size) {
+        var settings = ledger.getMap().settings().withValue("scrub_rate", "0");
+        ledger.publishDelta(new MapDelta(ledger.getEpoch() + 1, List.of(), List.of(), List.of(), settings, null, 0));
+        content = createContent(size);
+        digest = saveBlob(content).digest();
+        waitUntil(() -> holds(0, digest) && holds(1, digest) && holds(2, digest));
+    }
+
+    private void corruptPrimaryCopy() {
+        disks.get(Route.getPrimaryIndex(digest)).corruptBlobPreservingChecksums(digest, content);
+    }
+
+    /** Fails the test if the download succeeds with wrong bytes. */
+    private GetResult downloadSuffix(int offset) {
+        var listener = new HashingListener();
+        service.createDownload(digest, new ByteRange(offset, Long.MAX_VALUE), listener)
+                .start();
+        waitUntil(() -> listener.result != null);
+        if (listener.result instanceof GetResult.Found) {
+            assertThat(listener.computeDigest())
+                    .isEqualTo(Digest.compute(Arrays.copyOfRange(content, offset, content.length)));
+        }
+        return listener.result;
+    }
+}
