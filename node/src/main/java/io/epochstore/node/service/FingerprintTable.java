@@ -2,87 +2,77 @@ package io.epochstore.node.service;
 
 import io.epochstore.client.DownloadVerifier;
 import io.epochstore.core.Digest;
-import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.SealedRange;
 import io.epochstore.core.runtime.EventLoop;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The checksums of the large blobs whose SHA-256 this node has verified lately. A further download compares only those, at a
- * tenth of the cost. Thread-safe. See {@code journal/http-large-reads.md}.
+ * The fingerprints of the cached blobs whose digest this node has verified lately. A fingerprint is the SHA-256 of the SHA-256s of
+ * a blob's chunks. A cached chunk has its hash, so a further download hashes only the other chunks. Thread-safe. See {@code
+ * journal/bug-repeated-download-returns-wrong-bytes.md}.
  */
 public final class FingerprintTable {
-    private static final int SLOT_COUNT = 1 << 16;
+    private static final int SLOT_COUNT = 1 << 14;
 
-    /** A slot is the four words of a digest, and its fingerprint. */
-    private static final int DIGEST_WORD_COUNT = 4;
+    private record Slot(Digest digest, Digest fingerprint) {}
 
-    private static final int SLOT_WORD_COUNT = DIGEST_WORD_COUNT + 1;
-
-    /** Odd, so that a change of any one chunk's fingerprint changes the blob's. */
-    private static final long CHUNK_MULTIPLIER = 0x9e3779b97f4a7c15L;
-
-    private final long[] words = new long[SLOT_COUNT * SLOT_WORD_COUNT];
+    private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
 
     DownloadVerifier createVerifier(EventLoop loop, Digest digest, long blobSize) {
-        OptionalLong expected = findFingerprint(digest);
-        DownloadVerifier hasher = expected.isEmpty() ? DownloadVerifier.createHashing(loop, digest) : null;
-        var chunk = new ChunkFingerprint();
+        Digest expected = findFingerprint(digest);
+        var fingerprint = new FingerprintHasher(loop, blobSize);
+        if (expected == null) {
+            return createRecordingVerifier(DownloadVerifier.createHashing(loop, digest), digest, fingerprint);
+        }
         return new DownloadVerifier() {
-            private long byteCount;
-            private long fingerprint;
-
-            // No content spans two chunks.
             @Override
             public void addChunk(Payload content, Runnable callback) {
-                boolean beginsChunk = byteCount % Limits.CHUNK_BYTES == 0;
-                byteCount += content.getLength();
-                boolean endsChunk = byteCount % Limits.CHUNK_BYTES == 0 || byteCount == blobSize;
-                SealedRange sealed = content.findSealedRange();
-                if (!endsChunk) {
-                    chunk.addBytes(content);
-                } else {
-                    fingerprint = fingerprint * CHUNK_MULTIPLIER
-                            + (beginsChunk && sealed != null
-                                    ? sealed.fingerprint()
-                                    : chunk.addBytes(content).finishChunk());
-                }
-                if (hasher == null) {
-                    callback.run();
-                } else {
-                    hasher.addChunk(content, callback);
-                }
+                fingerprint.addContent(content, callback);
             }
 
             @Override
             public boolean verifyBlob() {
+                return fingerprint.computeFingerprint().equals(expected);
+            }
+        };
+    }
 
-                if (hasher == null) {
-                    return fingerprint == expected.orElseThrow();
+    /** Records the fingerprint of an intact blob only if all its chunks were cached, so that no byte is hashed twice. */
+    private DownloadVerifier createRecordingVerifier(
+            DownloadVerifier verifier, Digest digest, FingerprintHasher fingerprint) {
+        return new DownloadVerifier() {
+            private boolean isCached = true;
+
+            @Override
+            public void addChunk(Payload content, Runnable callback) {
+                isCached = isCached && fingerprint.findCachedHash(content) != null;
+                if (isCached) {
+                    fingerprint.addContent(content, () -> {});
                 }
-                boolean isIntact = hasher.verifyBlob();
-                if (isIntact) {
-                    recordFingerprint(digest, fingerprint);
+                verifier.addChunk(content, callback);
+            }
+
+            @Override
+            public boolean verifyBlob() {
+                boolean isIntact = verifier.verifyBlob();
+                if (isIntact && isCached) {
+                    recordFingerprint(digest, fingerprint.computeFingerprint());
                 }
                 return isIntact;
             }
         };
     }
 
-    private synchronized OptionalLong findFingerprint(Digest digest) {
-        int index = getSlotIndex(digest);
-        return digest.equals(new Digest(words[index], words[index + 1], words[index + 2], words[index + 3]))
-                ? OptionalLong.of(words[index + DIGEST_WORD_COUNT])
-                : OptionalLong.empty();
+    private synchronized @Nullable Digest findFingerprint(Digest digest) {
+        Slot slot = slots[getSlotIndex(digest)];
+        return slot != null && slot.digest.equals(digest) ? slot.fingerprint : null;
     }
 
-    private synchronized void recordFingerprint(Digest digest, long fingerprint) {
-        long[] slot = {digest.word0(), digest.word1(), digest.word2(), digest.word3(), fingerprint};
-        System.arraycopy(slot, 0, words, getSlotIndex(digest), SLOT_WORD_COUNT);
+    private synchronized void recordFingerprint(Digest digest, Digest fingerprint) {
+        slots[getSlotIndex(digest)] = new Slot(digest, fingerprint);
     }
 
     private static int getSlotIndex(Digest digest) {
-        return Math.floorMod(digest.word3(), SLOT_COUNT) * SLOT_WORD_COUNT;
+        return Math.floorMod(digest.word3(), SLOT_COUNT);
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.node.service;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.core.SealedRange;
@@ -26,14 +27,13 @@ final class SealedChunk extends UnpooledDirectByteBuf {
 
     private final FileChannel file;
     private final Arena arena;
-    private final long fingerprint;
+    private final Digest chunkHash;
 
     private SealedChunk(FileChannel file, Arena arena, ByteBuffer mapping) {
         super(UnpooledByteBufAllocator.DEFAULT, mapping, mapping.capacity());
         this.file = file;
         this.arena = arena;
-        fingerprint =
-                new ChunkFingerprint().addBytes(new Payload(List.of(this))).finishChunk();
+        chunkHash = Digest.compute(new Payload(List.of(this)));
     }
 
     static boolean isSupported() {
@@ -65,7 +65,7 @@ final class SealedChunk extends UnpooledDirectByteBuf {
     /** Returns a view that is borrowed from this chunk. */
     Payload getRange(int offset, int length) {
         return new Payload(
-                slice(offset, length), new SealedRange(new FileRange(file, this, offset, length, null), fingerprint));
+                slice(offset, length), new SealedRange(new FileRange(file, this, offset, length, null), chunkHash));
     }
 
     @Override
