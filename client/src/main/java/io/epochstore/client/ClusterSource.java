@@ -24,7 +24,10 @@ final class ClusterSource implements BlobSource {
          * not at all if it is the whole blob, which the reader gets after the digest has matched.
          */
         EVERY_RECORD,
-        EVERY_READ
+        /** For a reader that hashes the blob, and has every read compared with its checksum. */
+        EVERY_READ,
+        /** For a reader of a range, which cannot hash the blob. The node compares each chunk with a SHA-256. */
+        CHUNK_HASH
     }
 
     private final OperationContext context;
@@ -112,6 +115,9 @@ final class ClusterSource implements BlobSource {
 
     private ReadQuery.Verifier chooseVerifier(long offset, int length) {
 
+        if (check == Check.CHUNK_HASH) {
+            return ReadQuery.Verifier.NODE_HASH;
+        }
         if (check == Check.NONE || (check == Check.EVERY_RECORD && length == size)) {
             return ReadQuery.Verifier.BLOB_DIGEST;
         }

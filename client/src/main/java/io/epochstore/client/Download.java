@@ -93,7 +93,7 @@ final class Download {
 
     private ClusterSource.Check chooseFirstCheck() {
         if (!isHashed()) {
-            return ClusterSource.Check.EVERY_READ;
+            return ClusterSource.Check.CHUNK_HASH;
         }
         return sink.canRestart() ? ClusterSource.Check.NONE : ClusterSource.Check.EVERY_RECORD;
     }
@@ -121,7 +121,7 @@ final class Download {
     /** Other nodes' caches serve only a download that the digest verifies. */
     private BlobSource addCache(ClusterSource replicas) {
         if (cache != null) {
-            return cache.wrapSource(replicas);
+            return cache.wrapSource(replicas, !isHashed());
         }
         return isHashed() && size > RemoteCacheSource.STRIPE_BYTES
                 ? new RemoteCacheSource(context, range.digest(), replicas, triedPeers.getFirst())

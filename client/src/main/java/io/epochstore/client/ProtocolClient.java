@@ -133,8 +133,8 @@ public final class ProtocolClient {
 
     /**
      * Streams up to {@code maxLength} bytes from {@code offset} to {@code sink}; none if {@code offset} is past the end. A
-     * whole blob is verified against its digest before the sink gets the last chunk. A part of a large blob is protected
-     * only by the node's checksums.
+     * whole blob is verified against its digest before the sink gets the last chunk. A part of a large blob is verified
+     * by the node, with the SHA-256 of each chunk.
      */
     public void stream(Digest digest, long offset, long maxLength, ChunkSink sink, Consumer<GetResult> callback) {
         if (admitRange(offset, maxLength, callback)) {
@@ -148,8 +148,8 @@ public final class ProtocolClient {
     }
 
     /**
-     * Reads one chunk of a blob of {@code size} bytes, and verifies it by its stored checksum. Consecutive chunks come from
-     * different replicas, unless one is in this process.
+     * Reads one chunk of a blob of {@code size} bytes, and verifies it by its stored checksum, so the caller must hash the
+     * whole blob. Consecutive chunks come from different replicas, unless one is in this process.
      */
     public void readChunk(Digest digest, long size, int chunkIndex, Consumer<ChunkResult> callback) {
         Route route = context.router.findRoute(digest);

@@ -50,6 +50,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     private boolean hasReservedHedge = true;
 
+    /** When a node last answered that it is deriving the hashes for this read, which takes time in proportion to the blob's size. */
+    private long lastProgressNanos = startNanos;
+
     ReadOperation(
             OperationContext context,
             ReadQuery query,
@@ -90,6 +93,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         if (!isQueued()) {
             askNodes();
         }
+    }
+
+    @Override
+    long getDeadlineNanos() {
+        return lastProgressNanos + context.timeoutNanos;
     }
 
     @Override
@@ -319,7 +327,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
                 continue;
             }
             sendQuery(seed, context.router.getEpoch(), response -> {
-                if (!isFinished() && response instanceof Content) {
+                if (!isFinished() && (response instanceof Content || response instanceof Response.InProgress)) {
                     acceptContent(seed, response);
                 }
             });
@@ -353,6 +361,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             recordFailure(new Failure(
                     ErrorCode.DAMAGED_COPY,
                     "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));
+        } else if (response instanceof Response.InProgress) {
+            lastProgressNanos = context.loop.readNanos();
         } else if (!(response instanceof Absent)) {
             recordFailure(convertToFailure(response));
         }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface ReadQuery {
     /** What verifies the bytes of a {@link Range}. */
     enum Verifier {
+        /** The node, by a SHA-256. */
+        NODE_HASH,
+        /** The node, by its checksum. The caller hashes the whole blob. */
         NODE,
         /** The client, by the checksum that the node has stored. The range is a whole record. */
         STORED_CHECKSUM,
@@ -108,7 +111,11 @@ sealed interface ReadQuery {
             @Nullable Peer verifiedPeer) implements ReadQuery {
         @Override
         public BlobRequest createRequest(long epoch, Peer target) {
-            return new Read(epoch, digest, offset, length, verifier != Verifier.NODE || target.equals(verifiedPeer));
+            if (verifier == Verifier.NODE_HASH) {
+                return new Read(epoch, digest, offset, length);
+            }
+            boolean isVerifiedByReader = verifier != Verifier.NODE || target.equals(verifiedPeer);
+            return new Read(epoch, digest, offset, length, isVerifiedByReader, 0, true);
         }
 
         @Override

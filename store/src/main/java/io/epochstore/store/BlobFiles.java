@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The subdirectories that hold the files of large blobs, each for one range of sequences. Every method blocks. */
 final class BlobFiles {
@@ -41,12 +42,12 @@ final class BlobFiles {
 
     /**
      * Passes the copy in each file to {@code copyConsumer}, from several threads at once. Makes those files durable, and
-     * deletes the empty subdirectories.
+     * deletes the chunk hashes that have no blob, and the empty subdirectories.
      *
      * @param rootNames the entries of the root directory
      */
     static void recoverCopies(Disk disk, List<String> rootNames, Consumer<Copy> copyConsumer) throws IOException {
-        rootNames.forEach(name -> FileNames.parseBlob(Disk.ROOT, name).ifPresent(copyConsumer));
+        recoverEntries(disk, Disk.ROOT, rootNames, copyConsumer);
         List<String> directoryNames =
                 rootNames.stream().filter(FileNames::isBlobDirectory).sorted().toList();
         List<Long> entryCounts = disk.visitDirectories(directoryNames, name -> scanDirectory(disk, name, copyConsumer));
@@ -59,9 +60,24 @@ final class BlobFiles {
 
     /** Returns the entry count of the directory. */
     private static long scanDirectory(Disk disk, String directoryName, Consumer<Copy> copyConsumer) throws IOException {
-        long entryCount = disk.scanDirectory(
-                directoryName, name -> FileNames.parseBlob(directoryName, name).ifPresent(copyConsumer));
+        long entryCount = recoverEntries(disk, directoryName, disk.listDirectory(directoryName), copyConsumer);
         disk.syncDirectory(directoryName);
         return entryCount;
+    }
+
+    /** Returns how many of {@code names} remain. */
+    private static int recoverEntries(Disk disk, String directoryName, List<String> names, Consumer<Copy> copyConsumer)
+            throws IOException {
+        names.forEach(name -> FileNames.parseBlob(directoryName, name).ifPresent(copyConsumer));
+        Set<String> missingBlobNames = names.stream()
+                .filter(FileNames::isChunkHashes)
+                .map(FileNames::getHashedBlobName)
+                .collect(Collectors.toCollection(TreeSet::new));
+        names.forEach(missingBlobNames::remove);
+        for (String name : missingBlobNames) {
+            disk.deleteFile(
+                    FileNames.formatChunkHashes(directoryName.equals(Disk.ROOT) ? name : directoryName + "/" + name));
+        }
+        return names.size() - missingBlobNames.size();
     }
 }

@@ -38,6 +38,7 @@ final class BlobReader {
     private final StoreContext context;
     private final SegmentHandles handles;
     private final BlobVerifier verifier;
+    private final ChunkHashDeriver deriver;
     private final QueueShedder shedder = new QueueShedder(TARGET_DELAY_NANOS);
     private long queuedBytes;
     private volatile boolean usesVerifiedRanges;
@@ -46,13 +47,14 @@ final class BlobReader {
         this.context = context;
         this.handles = handles;
         this.verifier = verifier;
+        deriver = new ChunkHashDeriver(context);
     }
 
     void enableFileRanges() {
         usesVerifiedRanges = true;
     }
 
-    void readBlob(Digest digest, long offset, int maxLength, boolean shouldVerify, Consumer<ReadResult> callback) {
+    void readBlob(Digest digest, long offset, int maxLength, ReadCheck check, Consumer<ReadResult> callback) {
         if (offset < 0 || maxLength < 0) {
             throw new IllegalArgumentException("offset=%d or maxLength=%d is negative".formatted(offset, maxLength));
         }
@@ -60,9 +62,9 @@ final class BlobReader {
         if (copy == null) {
             callback.accept(ReadResult.Miss.ABSENT);
         } else if (context.index().isDamaged(copy)) {
-            verifyAndRead(digest, offset, maxLength, callback);
+            verifyAndRead(digest, offset, maxLength, getRetryCheck(check), callback);
         } else {
-            readCopy(copy, offset, Math.clamp(copy.size() - offset, 0, maxLength), shouldVerify, callback);
+            readCopy(copy, offset, Math.clamp(copy.size() - offset, 0, maxLength), check, callback);
         }
     }
 
@@ -96,6 +98,7 @@ final class BlobReader {
         long charge = Math.max(Math.max(read.length(), recordBytes), MIN_QUEUED_BYTES);
         queuedBytes += charge;
         SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
+        ChunkHashes hashes = read.check() == ReadCheck.HASH ? deriver.findHashes(copy.digest()) : null;
         Runnable release = () -> {
             shedder.recordCompletion();
             queuedBytes -= charge;
@@ -109,11 +112,11 @@ final class BlobReader {
                                 ? context.executors().bulkRead()
                                 : context.executors().read(),
                         () -> handle == null
-                                ? openAndRead(read, allowsFileRange)
-                                : new Outcome(readRange(handle.file, read, allowsFileRange), null),
+                                ? openAndRead(read, hashes, allowsFileRange)
+                                : new Outcome(readRange(handle.file, read, hashes, allowsFileRange), null),
                         outcome -> {
                             release.run();
-                            completeRead(read, outcome, callback);
+                            completeRead(read, hashes, outcome, callback);
                         },
                         failure -> {
                             release.run();
@@ -127,23 +130,28 @@ final class BlobReader {
     }
 
     /** The error that marked the copy may have been transient. */
-    private void verifyAndRead(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+    private void verifyAndRead(
+            Digest digest, long offset, int maxLength, ReadCheck check, Consumer<ReadResult> callback) {
         verifier.verifyBlob(digest, state -> {
             switch (state) {
-                case DURABLE, ABSENT -> readBlob(digest, offset, maxLength, true, callback);
+                case DURABLE, ABSENT -> readBlob(digest, offset, maxLength, check, callback);
                 case DAMAGED, PENDING -> callback.accept(ReadResult.Miss.DAMAGED);
             }
         });
     }
 
-    private void readCopy(Copy copy, long offset, int length, boolean shouldVerify, Consumer<ReadResult> callback) {
-        if (!shouldVerify && tryLendFileRange(new RangeRead(copy, offset, length, false), callback)) {
+    private void readCopy(Copy copy, long offset, int length, ReadCheck check, Consumer<ReadResult> callback) {
+        RangeRead read = new RangeRead(copy, offset, length, check);
+        if (check == ReadCheck.NONE && tryLendFileRange(read, callback)) {
+            return;
+        }
+        if (check == ReadCheck.HASH && length > 0) {
+            readOnPool(read, false, callback);
             return;
         }
         byte[] bytes = length == 0 ? new byte[0] : readCachedBlob(copy);
         if (bytes == null) {
-            readOnPool(
-                    new RangeRead(copy, offset, length, shouldVerify), usesVerifiedRanges || !shouldVerify, callback);
+            readOnPool(read, usesVerifiedRanges || !read.shouldVerify(), callback);
         } else {
             Payload content = new Payload(RangeRead.sliceBytes(bytes, (int) offset, length));
             callback.accept(new ReadResult.Found(copy.size(), null, content));
@@ -160,12 +168,22 @@ final class BlobReader {
         return found != null;
     }
 
-    private void completeRead(RangeRead read, Outcome outcome, Consumer<ReadResult> callback) {
+    private void completeRead(
+            RangeRead read, @Nullable ChunkHashes hashes, Outcome outcome, Consumer<ReadResult> callback) {
         if (outcome.openedSegment() != null) {
             handles.adoptFile(read.copy().segmentId(), outcome.openedSegment());
         }
         if (outcome.found() != null) {
             lendResult(outcome.found(), callback);
+        } else if (read.check() == ReadCheck.HASH && read.copy().hasOwnFile() && hashes == null) {
+            // The saved hash may be missing or wrong, so only the digest can tell whether the copy is damaged.
+            deriver.deriveHashes(read.copy(), miss -> {
+                if (miss == null) {
+                    retryRead(read, callback);
+                } else {
+                    callback.accept(miss);
+                }
+            });
         } else {
             failRead(read, StoreContext.INVALID_RECORD, callback);
         }
@@ -180,18 +198,28 @@ final class BlobReader {
     }
 
     private void failRead(RangeRead read, String cause, Consumer<ReadResult> callback) {
+        deriver.evictHashes(read.copy().digest());
         if (context.reportDamage(read.copy(), read.getChunkIndex(), cause)) {
             callback.accept(ReadResult.Miss.DAMAGED);
         } else {
-            readBlob(read.copy().digest(), read.offset(), read.length(), true, callback);
+            retryRead(read, callback);
         }
     }
 
-    private Outcome openAndRead(RangeRead read, boolean allowsFileRange) throws IOException {
+    private void retryRead(RangeRead read, Consumer<ReadResult> callback) {
+        readBlob(read.copy().digest(), read.offset(), read.length(), getRetryCheck(read.check()), callback);
+    }
+
+    private static ReadCheck getRetryCheck(ReadCheck check) {
+        return check == ReadCheck.NONE ? ReadCheck.CHECKSUM : check;
+    }
+
+    private Outcome openAndRead(RangeRead read, @Nullable ChunkHashes hashes, boolean allowsFileRange)
+            throws IOException {
         DiskFile file = context.disk().openFile(read.copy().getFileName());
         DiskFile retainedFile = null;
         try {
-            ReadResult.Found found = readRange(file, read, allowsFileRange);
+            ReadResult.Found found = readRange(file, read, hashes, allowsFileRange);
             retainedFile = read.copy().hasOwnFile() ? null : file;
             return new Outcome(found, retainedFile);
         } finally {
@@ -201,9 +229,21 @@ final class BlobReader {
         }
     }
 
-    private ReadResult.@Nullable Found readRange(DiskFile file, RangeRead read, boolean allowsFileRange)
-            throws IOException {
+    private ReadResult.@Nullable Found readRange(
+            DiskFile file, RangeRead read, @Nullable ChunkHashes hashes, boolean allowsFileRange) throws IOException {
+        if (read.check() == ReadCheck.HASH) {
+            return read.readMatchingContent(context.format(), file, createMatcher(read.copy(), hashes));
+        }
         ReadResult.Found range = allowsFileRange ? read.findFileRange(context.format(), file) : null;
         return range != null ? range : read.readContent(context.format(), file);
+    }
+
+    private RangeRead.ChunkMatcher createMatcher(Copy copy, @Nullable ChunkHashes hashes) {
+        if (!copy.hasOwnFile()) {
+            return (_, content) -> Digest.compute(content).equals(copy.digest());
+        }
+        return hashes != null
+                ? hashes::matchesChunk
+                : (chunkIndex, content) -> ChunkHashes.matchesSavedHash(context.disk(), copy, chunkIndex, content);
     }
 }

@@ -70,6 +70,12 @@ public interface BlobStore {
      */
     void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
 
+    /**
+     * As {@link #readBlob}, for a reader that cannot compare the bytes with the digest, so the store verifies them by SHA-256. The
+     * first such read of a large blob reads all of it, and answers {@link ReadResult.Miss#IN_PROGRESS} if that takes long.
+     */
+    void readHashedRange(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+
     /** As {@link #readBlob}, for a reader that verifies the bytes itself. A copy with undetected damage is served. */
     void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
 

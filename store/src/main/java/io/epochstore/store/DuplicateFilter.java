@@ -47,7 +47,7 @@ final class DuplicateFilter {
         }
         long readId = ++lastReadId;
         runningReadIds.add(readId);
-        reader.readOnPool(new RangeRead(copy, 0, (int) copy.size(), true), false, result -> {
+        reader.readOnPool(new RangeRead(copy, 0, (int) copy.size(), ReadCheck.CHECKSUM), false, result -> {
             if (result == ReadResult.Miss.OVERLOADED) {
                 callback.accept(WriteResult.OVERLOADED);
             } else if (result == ReadResult.Miss.UNAVAILABLE) {

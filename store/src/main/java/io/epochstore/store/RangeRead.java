@@ -16,10 +16,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * One read of {@code length} bytes from {@code offset} of a copy, by the cheapest method that its size and alignment permit.
  * The caller releases the payload of a result.
- *
- * @param shouldVerify whether the content must be compared with its checksum
  */
-record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
+record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
+    /** Compares a chunk with a SHA-256. May block. */
+    interface ChunkMatcher {
+        boolean matchesChunk(int chunkIndex, Payload content);
+    }
+
+    /** Reads one whole record into memory. Blocks. Returns null if it fails its checksum. */
+    static ReadResult.@Nullable Found readRecord(RecordFormat format, DiskFile file, Copy copy, int chunkIndex)
+            throws IOException {
+        long offset = (long) chunkIndex * Limits.CHUNK_BYTES;
+        return new RangeRead(copy, offset, RecordFormat.getChunkLength(copy.size(), chunkIndex), ReadCheck.CHECKSUM)
+                .readContent(format, file);
+    }
+
+    /** Whether the content must be compared with its checksum. */
+    boolean shouldVerify() {
+        return check != ReadCheck.NONE;
+    }
+
     int getChunkIndex() {
         return (int) (offset / Limits.CHUNK_BYTES);
     }
@@ -33,7 +49,7 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
             return null;
         }
         byte[] header = createHeaderBuffer();
-        FileRange range = shouldVerify
+        FileRange range = shouldVerify()
                 ? file.findCachedRange(getFilePosition(), header, length)
                 : file.findUnverifiedRange(getFilePosition(), header, length);
         return range == null ? null : checkContent(format, header, new Payload(range));
@@ -41,7 +57,7 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
 
     /** Blocks. Returns null if the copy is corrupt. */
     ReadResult.@Nullable Found readContent(RecordFormat format, DiskFile file) throws IOException {
-        if (canReadInPlace() && (length > Limits.MAX_INLINE_BYTES || !shouldVerify)) {
+        if (canReadInPlace() && (length > Limits.MAX_INLINE_BYTES || !shouldVerify())) {
             byte[] header = createHeaderBuffer();
             ByteBuf buffer = file.readToBuffer(getFilePosition(), header, length);
             // A file without native reads wraps an array of its own, which needs no reference count.
@@ -53,6 +69,31 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
         }
         byte[] bytes = copyFromRecords(format, file);
         return bytes == null ? null : new ReadResult.Found(copy.size(), null, new Payload(bytes));
+    }
+
+    /** As {@link #readContent}, and returns null also unless every chunk that the range overlaps satisfies {@code matcher}. */
+    ReadResult.@Nullable Found readMatchingContent(RecordFormat format, DiskFile file, ChunkMatcher matcher)
+            throws IOException {
+        if (!isWithinRecord()) {
+            return joinMatchingParts(format, file, matcher);
+        }
+        ReadResult.Found record = readRecord(format, file, copy, getChunkIndex());
+        if (record == null) {
+            return null;
+        }
+        Payload content = record.payload();
+        try {
+            if (!matcher.matchesChunk(getChunkIndex(), content)) {
+                return null;
+            }
+            // The checksum lets the reader detect a change in transit.
+            return isWholeRecord()
+                    ? new ReadResult.Found(copy.size(), content.computeChecksum(), content.retain())
+                    : new ReadResult.Found(
+                            copy.size(), null, content.copyRange((int) (offset % Limits.CHUNK_BYTES), length));
+        } finally {
+            content.release();
+        }
     }
 
     static byte[] sliceBytes(byte[] bytes, int offset, int length) {
@@ -73,7 +114,7 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
 
     /** A checksum covers a whole record, and a header separates two records. */
     private boolean canReadInPlace() {
-        return shouldVerify ? isWholeRecord() : isWithinRecord();
+        return shouldVerify() ? isWholeRecord() : isWithinRecord();
     }
 
     private byte[] createHeaderBuffer() {
@@ -93,17 +134,16 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
             return new ReadResult.Found(copy.size(), null, content);
         }
         RecordFormat.Header header = format.parseChunkHeader(copy, getChunkIndex(), headerBytes);
-        if (header == null || (shouldVerify && header.contentChecksum() != content.computeChecksum())) {
+        if (header == null || (shouldVerify() && header.contentChecksum() != content.computeChecksum())) {
             content.release();
             return null;
         }
-        return new ReadResult.Found(copy.size(), shouldVerify ? null : header.contentChecksum(), content);
+        return new ReadResult.Found(copy.size(), shouldVerify() ? null : header.contentChecksum(), content);
     }
 
     private ReadResult.@Nullable Found copyFromPooledRecord(RecordFormat format, DiskFile file) throws IOException {
         int start = (int) (offset % Limits.CHUNK_BYTES);
-        ReadResult.Found record =
-                new RangeRead(copy, offset - start, getRecordLength(), true).readContent(format, file);
+        ReadResult.Found record = readRecord(format, file, copy, getChunkIndex());
         if (record == null) {
             return null;
         }
@@ -112,6 +152,23 @@ record RangeRead(Copy copy, long offset, int length, boolean shouldVerify) {
         } finally {
             record.payload().release();
         }
+    }
+
+    private ReadResult.@Nullable Found joinMatchingParts(RecordFormat format, DiskFile file, ChunkMatcher matcher)
+            throws IOException {
+        ByteBuffer range = ByteBuffer.allocate(length);
+        while (range.hasRemaining()) {
+            long partOffset = offset + range.position();
+            int partLength = (int) Math.min(range.remaining(), Limits.CHUNK_BYTES - partOffset % Limits.CHUNK_BYTES);
+            ReadResult.Found part =
+                    new RangeRead(copy, partOffset, partLength, check).readMatchingContent(format, file, matcher);
+            if (part == null) {
+                return null;
+            }
+            part.payload().forEachPart(range::put);
+            part.payload().release();
+        }
+        return new ReadResult.Found(copy.size(), null, new Payload(range.array()));
     }
 
     private byte @Nullable [] copyFromRecords(RecordFormat format, DiskFile file) throws IOException {

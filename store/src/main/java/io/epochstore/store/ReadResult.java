@@ -8,7 +8,7 @@ public sealed interface ReadResult {
     /**
      * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end.
      *
-     * @param storedChecksum the CRC32C in the record's header, if {@code payload} is a whole record that was not verified
+     * @param storedChecksum the CRC32C in the record's header, if {@code payload} is a whole record that {@link BlobStore#readUnverified} or {@link BlobStore#readHashedRange} returns
      */
     record Found(long size, @Nullable Integer storedChecksum, Payload payload) implements ReadResult {}
 
@@ -19,7 +19,9 @@ public sealed interface ReadResult {
         DAMAGED,
         /** The store's read queue is full. */
         OVERLOADED,
-        /** The store is closing, or the process has no free file descriptor. */
+        /** The store is deriving the hashes that verify the range. A later read will find them. */
+        IN_PROGRESS,
+        /** The store is closing, its disk has stalled, or the process has no free file descriptor. */
         UNAVAILABLE
     }
 }

@@ -8,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +144,11 @@ final class Reclaimer {
                 context.segments().recordGarbage(copy);
             }
         }
-        deleteFiles(files.stream().map(Copy::getFileName).toList(), () -> {
+        List<String> fileNames = files.stream()
+                .flatMap(copy -> Stream.of(ChunkHashes.findFileName(copy), copy.getFileName()))
+                .filter(Objects::nonNull)
+                .toList();
+        deleteFiles(fileNames, () -> {
             for (Copy copy : files) {
                 removedBytes -= copy.size();
                 context.space().recordDeallocation(copy.getDiskBytes());

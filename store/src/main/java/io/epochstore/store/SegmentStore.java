@@ -250,12 +250,17 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, true, callback);
+        reader.readBlob(digest, offset, maxLength, ReadCheck.CHECKSUM, callback);
+    }
+
+    @Override
+    public void readHashedRange(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+        reader.readBlob(digest, offset, maxLength, ReadCheck.HASH, callback);
     }
 
     @Override
     public void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, false, callback);
+        reader.readBlob(digest, offset, maxLength, ReadCheck.NONE, callback);
     }
 
     @Override

@@ -19,12 +19,32 @@ public sealed interface BlobRequest extends Request {
      *
      * @param isVerifiedByReader whether the node may send the bytes without verifying them. The reader compares them with
      *     the stored checksum or with the digest, and sends {@link ReportDamage} if they differ
-     * @param cachedBlobSize 0 to read the node's own copy. Otherwise the size of a hot blob, which any node may serve from its
+     * @param cachedBlobSize 0 to read the node's own copy. Otherwise the size of a hot blob that the reader hashes, which any node may serve from its
      *     cache, or fetch into it. Such an answer says nothing about saved copies
+     * @param isHashedByReader whether the reader compares the whole blob with its digest, so that the node need compare only
+     *     checksums. Bytes that the node verifies for any other reader match a SHA-256. It answers {@link Response.InProgress} while
+     *     it derives the hashes of a large blob
      */
     @Tag(10)
-    record Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader, long cachedBlobSize)
+    record Read(
+            long epoch,
+            Digest digest,
+            long offset,
+            int maxLength,
+            boolean isVerifiedByReader,
+            long cachedBlobSize,
+            @Since(3) boolean isHashedByReader)
             implements BlobRequest, Relayable {
+        public Read(
+                long epoch,
+                Digest digest,
+                long offset,
+                int maxLength,
+                boolean isVerifiedByReader,
+                long cachedBlobSize) {
+            this(epoch, digest, offset, maxLength, isVerifiedByReader, cachedBlobSize, false);
+        }
+
         public Read(long epoch, Digest digest, long offset, int maxLength, boolean isVerifiedByReader) {
             this(epoch, digest, offset, maxLength, isVerifiedByReader, 0);
         }

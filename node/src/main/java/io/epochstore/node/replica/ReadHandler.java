@@ -38,6 +38,7 @@ public final class ReadHandler {
 
     private enum Mode {
         INLINE,
+        HASHED_RANGE,
         RANGE,
         UNVERIFIED_RANGE
     }
@@ -88,7 +89,7 @@ public final class ReadHandler {
                                     .formatted(request.offset(), request.maxLength(), Limits.CHUNK_BYTES)));
             return;
         }
-        Mode mode = request.isVerifiedByReader() ? Mode.UNVERIFIED_RANGE : Mode.RANGE;
+        Mode mode = chooseMode(request);
         new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), mode, responder)
                 .readCopy();
     }
@@ -100,6 +101,13 @@ public final class ReadHandler {
             context.store().verifyBlob(digest, _ -> reportedDigests.remove(digest));
         }
         responder.accept(Response.DONE);
+    }
+
+    private static Mode chooseMode(Read request) {
+        if (request.isVerifiedByReader()) {
+            return Mode.UNVERIFIED_RANGE;
+        }
+        return request.isHashedByReader() || request.cachedBlobSize() > 0 ? Mode.RANGE : Mode.HASHED_RANGE;
     }
 
     private void recordRead(int byteCount, long latencyNanos) {
@@ -133,6 +141,8 @@ public final class ReadHandler {
             long size = mode == Mode.INLINE ? context.store().getBlobSize(digest) : 0;
             if (size > maxLength && context.store().getCopyState(digest) == CopyState.DURABLE) {
                 responder.accept(new Content(context.view().getReportedEpoch(), size, Payload.EMPTY));
+            } else if (mode == Mode.HASHED_RANGE) {
+                context.store().readHashedRange(digest, offset, maxLength, this);
             } else if (mode == Mode.UNVERIFIED_RANGE) {
                 context.store().readUnverified(digest, offset, maxLength, this);
             } else {
@@ -151,10 +161,13 @@ public final class ReadHandler {
                     responder.accept(new Content(context.view().getReportedEpoch(), size, storedChecksum, payload));
                 }
                 case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
+                case ReadResult.Miss.IN_PROGRESS -> responder.accept(new Response.InProgress());
                 case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "is corrupt or unreadable");
                 case ReadResult.Miss.OVERLOADED -> fail(ErrorCode.OVERLOADED, "was not read: the read queue is full");
                 case ReadResult.Miss.UNAVAILABLE ->
-                    fail(ErrorCode.UNAVAILABLE, "was not read: the store is closing, or has no free file descriptor");
+                    fail(
+                            ErrorCode.UNAVAILABLE,
+                            "was not read: the store is closing or stalled, or has no free file descriptor");
             }
         }
 

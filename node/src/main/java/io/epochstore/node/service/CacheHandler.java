@@ -59,7 +59,7 @@ public final class CacheHandler implements RequestHandler {
     /** The answer has epoch 0, since a cache knows no map. */
     private void readCache(ChunkCache chunks, BlobRequest.Read read, Consumer<Response> responder, Runnable onMiss) {
         chunks.recordHotRead(read.digest(), loop.readNanos());
-        chunks.readRange(loop, read.digest(), read.cachedBlobSize(), read.offset(), read.maxLength(), content -> {
+        chunks.readRange(loop, read.digest(), read.cachedBlobSize(), read.offset(), read.maxLength(), null, content -> {
             if (content == null) {
                 onMiss.run();
             } else {

@@ -4,6 +4,7 @@ import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.LocalCache;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.function.Consumer;
@@ -16,7 +17,8 @@ record CachedBlob(EventLoop loop, ChunkCache cache, Digest digest) implements Lo
     }
 
     @Override
-    public BlobSource wrapSource(BlobSource replicas) {
+    public BlobSource wrapSource(BlobSource replicas, boolean needsChunkHash) {
+        ChunkCache.Loader hashedLoader = needsChunkHash ? createLoader(replicas) : null;
         return new BlobSource() {
             private long nextReportNanos = loop.readNanos();
 
@@ -32,7 +34,7 @@ record CachedBlob(EventLoop loop, ChunkCache cache, Digest digest) implements Lo
                     nextReportNanos = nowNanos + BlobRequest.ReportDownload.INTERVAL_NANOS;
                     cache.recordReader(digest, nowNanos);
                 }
-                cache.readRange(loop, digest, getSize(), offset, length, content -> {
+                cache.readRange(loop, digest, getSize(), offset, length, hashedLoader, content -> {
                     if (content == null) {
                         replicas.readChunk(offset, length, callback);
                     } else {
@@ -40,6 +42,13 @@ record CachedBlob(EventLoop loop, ChunkCache cache, Digest digest) implements Lo
                     }
                 });
             }
+        };
+    }
+
+    private ChunkCache.Loader createLoader(BlobSource replicas) {
+        return (_, size, chunkIndex, callback) -> {
+            long offset = (long) chunkIndex * Limits.CHUNK_BYTES;
+            loop.execute(() -> replicas.readChunk(offset, (int) Math.min(Limits.CHUNK_BYTES, size - offset), callback));
         };
     }
 

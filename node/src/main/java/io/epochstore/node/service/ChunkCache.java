@@ -50,7 +50,8 @@ public final class ChunkCache {
     /** Readers in lockstep would otherwise all wait for each load, and leave the link idle. */
     private static final int PREFETCH_CHUNK_COUNT = 2;
 
-    private record Key(Digest digest, int chunkIndex) {}
+    /** A chunk that was loaded for a whole download has passed only its checksum, so a range must not use it. */
+    private record Key(Digest digest, int chunkIndex, boolean needsChunkHash) {}
 
     private static final class Entry {
         final long blobSize;
@@ -112,8 +113,14 @@ public final class ChunkCache {
 
     /** See {@link LocalCache#findBlobSize}. */
     synchronized long findBlobSize(Digest digest, long offset) {
-        Entry entry = entries.isEmpty() ? null : entries.get(new Key(digest, getChunkIndex(offset)));
-        return entry == null || entry.content == null ? LocalCache.NOT_CACHED : entry.blobSize;
+        for (boolean needsChunkHash : new boolean[] {false, true}) {
+            Entry entry =
+                    entries.isEmpty() ? null : entries.get(new Key(digest, getChunkIndex(offset), needsChunkHash));
+            if (entry != null && entry.content != null) {
+                return entry.blobSize;
+            }
+        }
+        return LocalCache.NOT_CACHED;
     }
 
     synchronized void discardBlob(Digest digest) {
@@ -123,6 +130,8 @@ public final class ChunkCache {
     /**
      * Lends a range within one chunk to {@code callback}, or passes null if the cache cannot provide it. Called on {@code loop},
      * on which the callback runs, possibly at once.
+     *
+     * @param hashedLoader null if the reader hashes the whole blob. Otherwise it loads chunks that a replica has compared with a SHA-256
      */
     void readRange(
             EventLoop loop,
@@ -130,11 +139,16 @@ public final class ChunkCache {
             long blobSize,
             long offset,
             int length,
+            @Nullable Loader hashedLoader,
             Consumer<@Nullable Payload> callback) {
         Consumer<@Nullable SealedChunk> lender = chunk -> lendRange(chunk, offset, length, callback);
         SealedChunk retainedChunk;
         synchronized (this) {
-            Entry entry = loadChunks(digest, blobSize, getChunkIndex(offset), loop.readNanos());
+            Entry entry = loadChunks(
+                    new Key(digest, getChunkIndex(offset), hashedLoader != null),
+                    Objects.requireNonNullElse(hashedLoader, loader),
+                    blobSize,
+                    loop.readNanos());
             if (entry != null && entry.content == null) {
                 entry.waiters.add(chunk -> loop.execute(() -> lender.accept(chunk)));
                 return;
@@ -158,17 +172,17 @@ public final class ChunkCache {
         }
     }
 
-    /** Returns the entry of {@code chunkIndex}, or null, and prefetches the following chunks. */
-    private @Nullable Entry loadChunks(Digest digest, long blobSize, int chunkIndex, long nowNanos) {
-        Entry entry = loadChunk(new Key(digest, chunkIndex), blobSize, nowNanos);
-        int lastIndex = Math.min(chunkIndex + PREFETCH_CHUNK_COUNT, getChunkIndex(blobSize - 1));
-        for (int index = chunkIndex + 1; entry != null && index <= lastIndex; index++) {
-            loadChunk(new Key(digest, index), blobSize, nowNanos);
+    /** Returns the entry of {@code key}, or null, and prefetches the following chunks. */
+    private @Nullable Entry loadChunks(Key key, Loader chunkLoader, long blobSize, long nowNanos) {
+        Entry entry = loadChunk(key, chunkLoader, blobSize, nowNanos);
+        int lastIndex = Math.min(key.chunkIndex + PREFETCH_CHUNK_COUNT, getChunkIndex(blobSize - 1));
+        for (int index = key.chunkIndex + 1; entry != null && index <= lastIndex; index++) {
+            loadChunk(new Key(key.digest, index, key.needsChunkHash), chunkLoader, blobSize, nowNanos);
         }
         return entry;
     }
 
-    private @Nullable Entry loadChunk(Key key, long blobSize, long nowNanos) {
+    private @Nullable Entry loadChunk(Key key, Loader chunkLoader, long blobSize, long nowNanos) {
         Entry entry = entries.get(key);
         if (entry == null) {
             int length = (int) Math.min(Limits.CHUNK_BYTES, blobSize - (long) key.chunkIndex * Limits.CHUNK_BYTES);
@@ -178,7 +192,7 @@ public final class ChunkCache {
             }
             entry = new Entry(blobSize, length);
             entries.put(key, entry);
-            loader.loadChunk(key.digest, blobSize, key.chunkIndex, result -> completeLoad(key, result));
+            chunkLoader.loadChunk(key.digest, blobSize, key.chunkIndex, result -> completeLoad(key, result));
         }
         entry.lastUseNanos = nowNanos;
         // A client may have stated a wrong size, with which the load fails.

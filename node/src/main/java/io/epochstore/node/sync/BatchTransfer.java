@@ -43,8 +43,13 @@ final class BatchTransfer {
             route.sendRequest(new FetchBlobs(digests), response -> {
                 if (response instanceof Blobs(List<Blob> blobs)) {
                     blobs.forEach(blob -> blob.payload().retain());
-                    route.context().loop().offload(() -> listIntact(blobs), intact -> {
-                        storeBlobs(intact, countdown);
+                    route.context().loop().offload(() -> listCorrupt(blobs), corrupt -> {
+                        corrupt.forEach(blob -> route.reportDamage(blob.digest()));
+                        storeBlobs(
+                                blobs.stream()
+                                        .filter(blob -> !corrupt.contains(blob))
+                                        .toList(),
+                                countdown);
                         blobs.forEach(blob -> blob.payload().release());
                     });
                 } else {
@@ -59,9 +64,9 @@ final class BatchTransfer {
         return route.isStorable() && (state == CopyState.ABSENT || state == CopyState.DAMAGED);
     }
 
-    private static List<Blob> listIntact(List<Blob> blobs) {
+    private static List<Blob> listCorrupt(List<Blob> blobs) {
         return blobs.stream()
-                .filter(blob -> Digest.compute(blob.payload()).equals(blob.digest()))
+                .filter(blob -> !Digest.compute(blob.payload()).equals(blob.digest()))
                 .toList();
     }
 

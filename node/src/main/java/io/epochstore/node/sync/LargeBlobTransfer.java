@@ -49,7 +49,7 @@ final class LargeBlobTransfer {
                 abort(WriteResult.OK);
                 return;
             }
-            route.sendRequest(new Read(0, entry.digest(), offset, length), response -> {
+            route.sendRequest(new Read(0, entry.digest(), offset, length, false, 0, true), response -> {
                 if (response instanceof Content content && content.payload().getLength() == length && !isFinished) {
                     writeChunk(offset, content.payload(), completion);
                 } else {
@@ -87,7 +87,9 @@ final class LargeBlobTransfer {
             if (upload != null) {
                 upload.abort();
             }
-            if (result == WriteResult.NO_SPACE) {
+            if (result == WriteResult.DIGEST_MISMATCH) {
+                route.reportDamage(entry.digest());
+            } else if (result == WriteResult.NO_SPACE) {
                 route.context().store().requireSpace(entry.size());
             }
             callback.accept(result);

@@ -1,5 +1,7 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -20,6 +22,17 @@ record TransferRoute(
     /** Whether fetched bytes may be stored. An unassigned partition may be released at any time (P10). */
     boolean isStorable() {
         return context.view().isAssignedTo(partition);
+    }
+
+    /** Has the source verify a copy whose content did not match {@code digest}. */
+    void reportDamage(Digest digest) {
+        context.transport()
+                .sendRequest(
+                        source.endpoint(),
+                        Lane.INTERACTIVE,
+                        new BlobRequest.ReportDamage(digest),
+                        TIMEOUT_NANOS,
+                        _ -> {});
     }
 
     void sendRequest(Request request, Consumer<Response> handler) {

@@ -2,6 +2,7 @@ package io.epochstore.node.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.client.ClientConfig;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.routing.Route;
@@ -9,14 +10,16 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.store.index.CopyState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Downloads of a blob of which one copy has damage that preserves its CRC32C and its CRC32. */
+/** Downloads of a blob whose copies have damage that preserves their CRC32C and CRC32. */
 class ChecksumCollisionTest extends ServiceTestBase {
     private static final int LARGE_BYTES = 3 * Limits.CHUNK_BYTES - 7;
     private static final int HOT_DOWNLOAD_COUNT = 2 * ChunkCache.MIN_DEMAND;
@@ -39,7 +42,8 @@ class ChecksumCollisionTest extends ServiceTestBase {
         service.chunks.discardBlob(digest);
         scheduler.runFor(Duration.ofSeconds(30));
         assertThat(downloadSuffix(0)).isInstanceOf(GetResult.Found.class);
-        corruptPrimaryCopy();
+        // The reads of a recently read blob go to any replica.
+        disks.forEach(disk -> disk.corruptBlobPreservingChecksums(digest, content));
 
         assertThat(downloadSuffix(0)).isInstanceOf(Failed.class);
     }
@@ -68,6 +72,35 @@ class ChecksumCollisionTest extends ServiceTestBase {
             assertThat(downloadSuffix(LARGE_BYTES - 100)).isInstanceOf(GetResult.Found.class);
         }
         assertThat(listSentRequests(BlobRequest.class)).isEmpty();
+    }
+
+    @Test
+    void firstRangeOutlastsTheTimeoutWhileTheHashesAreDerived() {
+        saveContent(24 * Limits.CHUNK_BYTES);
+        diskLatency = Duration.ofMillis(400);
+
+        long startNanos = scheduler.readNanos();
+        assertThat(downloadSuffix(content.length - 100)).isInstanceOf(GetResult.Found.class);
+        assertThat(Duration.ofNanos(scheduler.readNanos() - startNanos)).isGreaterThan(ClientConfig.DEFAULT_TIMEOUT);
+
+        scheduler.runFor(Duration.ofSeconds(3));
+        startNanos = scheduler.readNanos();
+        assertThat(downloadSuffix(content.length - 200)).isInstanceOf(GetResult.Found.class);
+        assertThat(Duration.ofNanos(scheduler.readNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200_000, LARGE_BYTES})
+    void syncTellsASourceThatItsCopyHasAnotherDigest(int size) {
+        saveContent(size);
+        disks.get(1).corruptBlobPreservingChecksums(digest, content);
+        stopNode(0);
+        stopNode(2);
+
+        replaceNode0WithNode3(List.of());
+
+        waitUntil(() -> stores.get(1).getCopyState(digest) == CopyState.DAMAGED);
+        assertThat(holds(3, digest)).isFalse();
     }
 
     private void saveContent(int size) {

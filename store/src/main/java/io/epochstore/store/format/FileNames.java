@@ -18,6 +18,7 @@ public final class FileNames {
 
     private static final String STAGED_SUFFIX = ".staged";
     private static final String BLOB_SUFFIX = ".blob";
+    private static final String CHUNK_HASHES_SUFFIX = ".hashes";
     private static final int DIGEST_DIGIT_COUNT = 2 * Digest.BYTE_COUNT;
     private static final int MAX_SIZE_DIGIT_COUNT = 11;
     private static final int MAX_SEQUENCE_DIGIT_COUNT = 12;
@@ -51,6 +52,19 @@ public final class FileNames {
     /** Returns the subdirectory for the large blob with {@code sequence}. These names sort as their sequences do. */
     public static String formatBlobDirectory(long sequence) {
         return HexFormat.of().toHexDigits(sequence >>> DIRECTORY_SEQUENCE_BITS, DIRECTORY_DIGIT_COUNT) + ".blobs";
+    }
+
+    public static String formatChunkHashes(String blobName) {
+        return blobName + CHUNK_HASHES_SUFFIX;
+    }
+
+    public static boolean isChunkHashes(String name) {
+        return name.endsWith(BLOB_SUFFIX + CHUNK_HASHES_SUFFIX);
+    }
+
+    /** The inverse of {@link #formatChunkHashes}. */
+    public static String getHashedBlobName(String chunkHashesName) {
+        return chunkHashesName.substring(0, chunkHashesName.length() - CHUNK_HASHES_SUFFIX.length());
     }
 
     public static boolean isBlobDirectory(String name) {
