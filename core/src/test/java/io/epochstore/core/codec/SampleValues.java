@@ -19,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Builds a value of any type that {@link Codecs} supports, so that a new message is tested without being listed. */
 final class SampleValues {
     private final LongSupplier numbers;
+    private final int version;
 
     /** Every number, length and choice in a value is derived from the next of {@code numbers}. */
     SampleValues(LongSupplier numbers) {
+        this(numbers, ProcessVersion.CURRENT.maxVersion());
+    }
+
+    /** Draws no number for what {@code version} lacks, so that later additions leave its values unchanged. */
+    SampleValues(LongSupplier numbers, int version) {
         this.numbers = numbers;
+        this.version = version;
     }
 
     /** Returns the records of a sealed interface in the order of their tags. */
@@ -37,6 +44,12 @@ final class SampleValues {
                 .toList();
     }
 
+    static List<Enum<?>> listConstants(Class<?> type, int version) {
+        return Arrays.stream((Enum<?>[]) type.getEnumConstants())
+                .filter(constant -> Codecs.getFirstVersion(constant) <= version)
+                .toList();
+    }
+
     Object createValue(Type type) {
         if (type instanceof ParameterizedType generic) {
             return createCollection(generic);
@@ -46,11 +59,14 @@ final class SampleValues {
             return createRecord(valueType);
         }
         if (valueType.isSealed() && valueType.isInterface()) {
-            List<Class<?>> recordTypes = listRecordTypes(valueType);
+            List<Class<?>> recordTypes = listRecordTypes(valueType).stream()
+                    .filter(recordType -> Codecs.getFirstVersion(recordType) <= version)
+                    .toList();
             return createRecord(recordTypes.get(drawIndex(recordTypes.size())));
         }
         if (valueType.isEnum()) {
-            return valueType.getEnumConstants()[drawIndex(valueType.getEnumConstants().length)];
+            List<Enum<?>> constants = listConstants(valueType, version);
+            return constants.get(drawIndex(constants.size()));
         }
         long number = numbers.getAsLong();
         return switch (valueType.getSimpleName()) {
@@ -62,10 +78,7 @@ final class SampleValues {
             case "UUID" -> new UUID(number, ~number);
             case "byte[]" -> Long.toHexString(number).getBytes(StandardCharsets.UTF_8);
             case "NestedValue" ->
-                new NestedValue(
-                        ProcessVersion.CURRENT.maxVersion(),
-                        Long.toHexString(number).getBytes(StandardCharsets.UTF_8),
-                        null);
+                new NestedValue(version, Long.toHexString(number).getBytes(StandardCharsets.UTF_8), null);
             case "Payload" -> new Payload(Long.toHexString(number).getBytes(StandardCharsets.UTF_8));
             default -> throw new IllegalArgumentException("no sample for type=" + type);
         };
@@ -86,11 +99,8 @@ final class SampleValues {
 
     private Object createRecord(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
-        Object[] arguments = Arrays.stream(components)
-                .map(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class) && drawIndex(3) == 0
-                        ? null
-                        : createValue(component.getGenericType()))
-                .toArray();
+        Object[] arguments =
+                Arrays.stream(components).map(this::createComponent).toArray();
         try {
             return type.getDeclaredConstructor(Arrays.stream(components)
                             .map(RecordComponent::getType)
@@ -99,6 +109,15 @@ final class SampleValues {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("cannot create type=" + type, e);
         }
+    }
+
+    private @Nullable Object createComponent(RecordComponent component) {
+        if (Codecs.getFirstVersion(component) > version) {
+            return new SampleValues(() -> 0).createComponent(component);
+        }
+        return component.getAnnotatedType().isAnnotationPresent(Nullable.class) && drawIndex(3) == 0
+                ? null
+                : createValue(component.getGenericType());
     }
 
     private int drawIndex(int bound) {

@@ -22,14 +22,13 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WireFormatTest {
-    private static final Path GOLDEN_FILE = Path.of("src/test/resources/wire-format.txt");
-    private static final Path ACTUAL_FILE = Path.of("target/wire-format.txt");
 
     record Format(Class<?> type, Codec<Object> codec) {
         @Override
@@ -39,10 +38,20 @@ class WireFormatTest {
     }
 
     static List<Format> listFormats() {
+        return listVersionFormats(ProcessVersion.CURRENT.maxVersion());
+    }
+
+    static IntStream listVersions() {
+        return IntStream.rangeClosed(ProcessVersion.CURRENT.minVersion(), ProcessVersion.CURRENT.maxVersion());
+    }
+
+    private static List<Format> listVersionFormats(int version) {
         return Stream.of(Request.class, Response.class, ClusterMap.class, MapDelta.class, ProbeMessage.class)
                 .flatMap(root -> {
-                    Codec<Object> codec = Codecs.deriveUntyped(root, ProcessVersion.CURRENT.maxVersion());
-                    return SampleValues.listRecordTypes(root).stream().map(type -> new Format(type, codec));
+                    Codec<Object> codec = Codecs.deriveUntyped(root, version);
+                    return SampleValues.listRecordTypes(root).stream()
+                            .filter(type -> Codecs.getFirstVersion(type) <= version)
+                            .map(type -> new Format(type, codec));
                 })
                 .toList();
     }
@@ -64,7 +73,7 @@ class WireFormatTest {
     @ParameterizedTest
     @MethodSource("listFormats")
     void refusesEveryTruncationAndTrailingBytes(Format format) {
-        byte[] bytes = encodeFixedSample(format);
+        byte[] bytes = encodeFixedSample(format, ProcessVersion.CURRENT.maxVersion());
         for (int length = 0; length <= bytes.length + 1; length++) {
             byte[] input = Arrays.copyOf(bytes, length);
             if (length != bytes.length) {
@@ -98,24 +107,28 @@ class WireFormatTest {
                 .hasMessageContaining("length=2147483647 exceeds");
     }
 
-    @Test
-    void matchesTheGoldenBytes() throws IOException {
+    @ParameterizedTest(name = "version={0}")
+    @MethodSource("listVersions")
+    void matchesTheGoldenBytes(int version) throws IOException {
+        String fileName = "wire-format-%d.txt".formatted(version);
+        Path goldenFile = Path.of("src/test/resources", fileName);
+        Path actualFile = Path.of("target", fileName);
         List<String> lines = new ArrayList<>();
-        listFormats().forEach(format -> lines.add(format + " " + HexFormat.of().formatHex(encodeFixedSample(format))));
+        listVersionFormats(version)
+                .forEach(format ->
+                        lines.add(format + " " + HexFormat.of().formatHex(encodeFixedSample(format, version))));
         Stream.of(ErrorCode.class, Holding.class, NodeState.class, NodeHealth.class)
-                .forEach(type -> lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants())));
-        Files.write(ACTUAL_FILE, lines);
+                .forEach(type -> lines.add(type.getSimpleName() + " " + SampleValues.listConstants(type, version)));
+        Files.write(actualFile, lines);
 
         assertThat(lines)
-                .as(
-                        "the wire format; only for an unreleased version, copy core/%s to core/%s",
-                        ACTUAL_FILE, GOLDEN_FILE)
-                .isEqualTo(Files.readAllLines(GOLDEN_FILE));
+                .as("the wire format; only for an unreleased version, copy core/%s to core/%s", actualFile, goldenFile)
+                .isEqualTo(Files.readAllLines(goldenFile));
     }
 
     /** Each number is 1 modulo 3, so every collection has one element and no component is null. */
-    private static byte[] encodeFixedSample(Format format) {
+    private static byte[] encodeFixedSample(Format format, int version) {
         Iterator<Long> numbers = Stream.iterate(121L, number -> number + 3).iterator();
-        return format.codec().encode(new SampleValues(numbers::next).createValue(format.type()));
+        return format.codec().encode(new SampleValues(numbers::next, version).createValue(format.type()));
     }
 }
