@@ -46,3 +46,7 @@ in service ping the node's RPC port. These options were reasoned, and only the c
 | How does a leader learn that the fault is its own? | Members ask each other twice a second how many nodes they are in contact with | Its own count looks the same when the nodes are dead |
 
 The same exchange carries the elapsed parts of `repair_delay` and of each maintenance.
+
+In one `fleet-day` run on 8 shared cores, at a load average of about 300, a running node was `DOWN` for 2.7 s during the staggered restart, for its
+RPC port. The logs do not show the cause. By reading, one peer's report could decide a round in which the other requests timed out. A failed round now
+needs answers from most of the sample that the member is in contact with (`ReachabilityTest`). The run was not repeated after that change.

@@ -179,6 +179,7 @@ final class PeerSurvey {
         private final long startNanos = loop.readNanos();
         private final List<NodeInfo> reporters = new ArrayList<>();
         private final List<NodeInfo> failedReporters = new ArrayList<>();
+        private long servingCount;
         private int pendingCount;
         private boolean isComplete;
 
@@ -199,6 +200,9 @@ final class PeerSurvey {
             List<NodeInfo> senders = sample.stream()
                     .filter(observer -> observer.id() != target.nodeId)
                     .toList();
+            servingCount = senders.stream()
+                    .filter(sender -> peers.getObservation(sender.id()).isServing())
+                    .count();
             pendingCount = senders.size();
             target.isInFlight = true;
             for (NodeInfo sender : senders) {
@@ -257,6 +261,10 @@ final class PeerSurvey {
             }
             if (!hasFailed(failedReporters.size(), reporters.size())) {
                 return Result.REACHED;
+            }
+            // Under overload most requests time out, and the few reports that remain are no majority.
+            if (2L * reporters.size() <= servingCount) {
+                return Result.UNKNOWN;
             }
             return PeerEvidence.countCorroboratingRacks(filterHealthy(failedReporters))
                             >= PeerEvidence.countRequiredRacks(filterHealthy(reporters))

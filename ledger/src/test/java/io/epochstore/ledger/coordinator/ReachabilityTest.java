@@ -66,6 +66,22 @@ class ReachabilityTest {
         }
     }
 
+    /** As under overload, when the requests to the other peers time out. */
+    @Test
+    void onePeersReportIsNotEnoughWhileTheOthersBrieflyDoNotAnswer() {
+        fixture.changeSetting("down_timeout", "5s");
+        CoordinatorFixture.FakeNode reporter = fixture.nodes.get("node-2");
+        fixture.isLinkBlocked = (source, target) -> source.equals(reporter) && target.equals(node);
+        node.reachesLedger = false;
+        fixture.runSeconds(1.4);
+        fixture.canConnect = reporter::equals;
+        fixture.runSeconds(6);
+        fixture.canConnect = _ -> true;
+        fixture.runSeconds(10);
+
+        assertThat(fixture.getHealth("node-1")).isEqualTo(NodeHealth.UP);
+    }
+
     @Test
     void memberThatReachesNoNodeReportsItAndMakesNoEpoch() {
         fixture.canConnect = _ -> false;
