@@ -10,6 +10,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -86,15 +87,16 @@ final class CallDispatcher extends HandlerRegistry {
             serverCall.close(refusal, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        var call = new GrpcCall<>(config.loop(), serverCall, new CallMemory(config.budget()), meter, statusListener);
+        var memory = new CallMemory(config.budget());
+        var call = new GrpcCall<>(config.loop(), serverCall, memory, meter, statusListener);
         openCalls.put(call, addresses);
-        Runnable removeListener = Objects.requireNonNull(channel)
-                .pipeline()
-                .get(FrameSplitter.class)
-                .addCurrentListener(call::recordInput);
+        ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
+        Runnable removeListener = pipeline.get(FrameSplitter.class).addCurrentListener(call::recordInput);
+        Runnable returnStream = pipeline.get(ConnectionMemory.class).transferCurrentStream(memory);
         scheduleSweep();
         return call.startReceiving(parser, route.listenerFactory().apply(call), () -> {
             removeListener.run();
+            returnStream.run();
             openCalls.remove(call);
         });
     }

@@ -24,6 +24,7 @@ final class CallMemory {
     private final Deque<Frame> frames = new ArrayDeque<>(2);
     private long receivedOffset;
     private long deliveredOffset;
+    private long headerBytes;
     private long frameBytes;
     private long windowBytes;
     private long messageBytes;
@@ -33,6 +34,11 @@ final class CallMemory {
         inputAccount = budget.openAccount(Priority.INTERACTIVE);
         workAccount = budget.openAccount(Priority.INTERACTIVE);
         inputAccount.charge(CALL_BYTES);
+    }
+
+    void addHeaderBytes(int byteCount) {
+        headerBytes += byteCount;
+        updateInputAccount();
     }
 
     /** Counts a frame that the transport holds until its data is delivered, and returns whether it is within the call's share. */
@@ -100,7 +106,11 @@ final class CallMemory {
     }
 
     private boolean updateInputAccount() {
-        long addedBytes = CALL_BYTES + Math.max(windowBytes, frameBytes) + messageBytes - inputAccount.getUsedBytes();
+        long addedBytes = CALL_BYTES
+                + headerBytes
+                + Math.max(windowBytes, frameBytes)
+                + messageBytes
+                - inputAccount.getUsedBytes();
         if (addedBytes <= 0) {
             inputAccount.release(-addedBytes);
             return true;

@@ -31,6 +31,9 @@ final class FrameSplitter extends ChannelInboundHandlerAdapter {
     private static final int STREAM_ID_INDEX = 5;
     private static final int MAX_PAYLOAD_BYTES = 16 << 10;
     private static final int DATA_TYPE = 0;
+    private static final int HEADERS_TYPE = 1;
+    private static final int CONTINUATION_TYPE = 9;
+    private static final int END_HEADERS_FLAG = 4;
     private static final int PADDED_FLAG = 8;
 
     private final Map<Integer, DataListener> listenersByStreamId = new HashMap<>();
@@ -39,6 +42,12 @@ final class FrameSplitter extends ChannelInboundHandlerAdapter {
     private int missingPrefaceBytes = PREFACE_BYTES;
     private @Nullable ByteBuf frame;
     private int streamId;
+    private int headerBlockBytes;
+
+    /** Returns the memory of the incomplete frame and header block. Netty's buffer for the latter grows by doubling. */
+    int getIncompleteBytes() {
+        return (frame == null ? 0 : frame.capacity()) + 2 * headerBlockBytes;
+    }
 
     /** Adds the listener of the call that the present frame starts, and returns what removes it. */
     Runnable addCurrentListener(DataListener listener) {
@@ -95,8 +104,13 @@ final class FrameSplitter extends ChannelInboundHandlerAdapter {
 
     private void reportFrame(ByteBuf bytes) {
         streamId = bytes.getInt(STREAM_ID_INDEX) & Integer.MAX_VALUE;
+        byte type = bytes.getByte(TYPE_INDEX);
+        if (type == HEADERS_TYPE || type == CONTINUATION_TYPE) {
+            boolean isBlockComplete = (bytes.getByte(FLAGS_INDEX) & END_HEADERS_FLAG) != 0;
+            headerBlockBytes = isBlockComplete ? 0 : headerBlockBytes + bytes.readableBytes();
+        }
         DataListener listener = listenersByStreamId.get(streamId);
-        if (listener != null && bytes.getByte(TYPE_INDEX) == DATA_TYPE) {
+        if (listener != null && type == DATA_TYPE) {
             int payloadBytes = bytes.readableBytes() - HEADER_BYTES;
             boolean isPadded = payloadBytes > 0 && (bytes.getByte(FLAGS_INDEX) & PADDED_FLAG) != 0;
             int paddingBytes = isPadded ? 1 + bytes.getUnsignedByte(HEADER_BYTES) : 0;

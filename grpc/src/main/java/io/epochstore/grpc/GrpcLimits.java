@@ -13,6 +13,9 @@ public final class GrpcLimits {
     /** A client queues further calls, or opens another connection. */
     static final int MAX_CALLS_PER_CONNECTION = 128;
 
+    /** The {@link TransportMemory} of a loop is its budget divided by this: an eighth of the heap for all loops of a node. */
+    static final int TRANSPORT_MEMORY_DIVISOR = 3;
+
     /** The input that restarts a call's timeout. */
     static final int MIN_PROGRESS_BYTES = 64 << 10;
 

@@ -29,12 +29,14 @@ final class GrpcTransport {
 
     private final HandoffServerChannel listener = new HandoffServerChannel();
     private final MemoryBudget budget;
+    private final TransportMemory transportMemory;
     private final CallDispatcher dispatcher;
     private final Server server;
 
     /** Starts the server. Waits for the loop, so it must not be called on it. */
     GrpcTransport(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes) {
         budget = config.budget();
+        transportMemory = new TransportMemory(budget.getCapacityBytes() / GrpcLimits.TRANSPORT_MEMORY_DIVISOR);
         dispatcher = new CallDispatcher(config, routes);
         server = NettyServerBuilder.forAddress(HandoffServerChannel.ADDRESS)
                 .channelFactory(() -> listener)
@@ -64,7 +66,12 @@ final class GrpcTransport {
     /** See {@link HandoffServerChannel#acceptConnection}. */
     void acceptConnection(Channel channel, Runnable onAccepted) {
         dispatcher.addConnection(channel);
-        channel.pipeline().addLast(new FrameSplitter(), new BlockedOutputGuard(budget));
+        var splitter = new FrameSplitter();
+        channel.pipeline()
+                .addLast(
+                        new ConnectionMemory(channel, splitter, transportMemory),
+                        splitter,
+                        new BlockedOutputGuard(budget));
         listener.acceptConnection(channel, onAccepted);
     }
 

@@ -18,10 +18,22 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,9 +43,18 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Timeouts and memory limits, with grpc-java's client on a real socket. */
 class GrpcServerTest {
+    enum HeldInput {
+        UNKNOWN_METHOD,
+        INVALID_CONTENT_TYPE,
+        INCOMPLETE_FRAME,
+        INCOMPLETE_HEADER_BLOCK
+    }
+
     private static final int BUDGET_BYTES = 16 << 20;
     private static final int RESPONSE_BYTES = 3 << 20;
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
@@ -43,6 +64,7 @@ class GrpcServerTest {
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
     private final AtomicInteger routeLoadCount = new AtomicInteger();
     private GrpcServer server;
+    private InetSocketAddress address;
     private ManagedChannel channel;
 
     @AfterEach
@@ -118,6 +140,88 @@ class GrpcServerTest {
         assertThat(startRead().join()).matches(Status::isOk);
     }
 
+    /** Each case makes the server hold more than a third of its budget. */
+    @ParameterizedTest
+    @CsvSource({
+        "UNKNOWN_METHOD, 20",
+        "INVALID_CONTENT_TYPE, 40",
+        "INCOMPLETE_FRAME, 400",
+        "INCOMPLETE_HEADER_BLOCK, 400"
+    })
+    void closesConnectionsThatHoldTooMuchOutsideCalls(HeldInput input, int connectionCount) throws IOException {
+        startServer(LONG_TIMEOUT);
+        assertThat(startRead().join()).matches(Status::isOk);
+        byte[] request = encodeRequest(input);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < connectionCount; index++) {
+                sockets.add(new Socket(address.getAddress(), address.getPort()));
+            }
+            waitUntil(() -> server.getConnectionCount() == connectionCount + 1);
+            for (Socket socket : sockets) {
+                socket.getOutputStream().write(request);
+            }
+
+            waitUntil(() -> server.getConnectionCount() <= connectionCount);
+            // The server refuses streams while it closes many connections.
+            assertThat(Stream.generate(this::startRead)
+                            .limit(connectionCount)
+                            .map(CompletableFuture::join)
+                            .anyMatch(Status::isOk))
+                    .isTrue();
+            assertThat(server.getConnectionCount())
+                    .as("the client and the connections within the limit")
+                    .isGreaterThan(1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static byte[] encodeRequest(HeldInput input) {
+        ByteBuf output = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
+        Http2CodecUtil.writeFrameHeader(output, 0, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
+        switch (input) {
+            case UNKNOWN_METHOD -> writeOpenStreams(output, "/service/" + "m".repeat(3000), "application/grpc");
+            case INVALID_CONTENT_TYPE -> writeOpenStreams(output, "/service/method", "text/plain");
+            case INCOMPLETE_FRAME ->
+                Http2CodecUtil.writeFrameHeader(output, 16 << 10, Http2FrameTypes.HEADERS, new Http2Flags(), 1);
+            case INCOMPLETE_HEADER_BLOCK -> {
+                Http2CodecUtil.writeFrameHeader(output, 8 << 10, Http2FrameTypes.HEADERS, new Http2Flags(), 1);
+                output.writeZero(8 << 10);
+            }
+        }
+        byte[] request = ByteBufUtil.getBytes(output);
+        output.release();
+        return request;
+    }
+
+    /** HPACK encodes each header after the first stream's in one byte. */
+    private static void writeOpenStreams(ByteBuf output, String path, String contentType) {
+        var headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .path(path)
+                .add("content-type", contentType);
+        try (var encoder = new DefaultHttp2HeadersEncoder()) {
+            for (int index = 0; index < GrpcLimits.MAX_CALLS_PER_CONNECTION - 1; index++) {
+                ByteBuf block = Unpooled.buffer();
+                encoder.encodeHeaders(2 * index + 1, headers, block);
+                Http2CodecUtil.writeFrameHeader(
+                        output,
+                        block.readableBytes(),
+                        Http2FrameTypes.HEADERS,
+                        new Http2Flags().endOfHeaders(true),
+                        2 * index + 1);
+                output.writeBytes(block);
+                block.release();
+            }
+        } catch (Http2Exception e) {
+            throw new AssertionError(e);
+        }
+    }
+
     private void startServer(Duration timeout) {
         server = new GrpcServer(
                 new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}), () -> {
@@ -132,7 +236,7 @@ class GrpcServerTest {
                                 .register(connection)
                                 .addListener(_ -> server.acceptConnection(connection))),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        var address = (InetSocketAddress) listener.localAddress();
+        address = (InetSocketAddress) listener.localAddress();
         channel = Grpc.newChannelBuilderForAddress(
                         address.getHostString(), address.getPort(), InsecureChannelCredentials.create())
                 .disableRetry()

@@ -23,6 +23,10 @@ public final class MemoryBudget {
         return new MemoryAccount(this, getPool(priority));
     }
 
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
     public long getUsedBytes() {
         return interactivePool.getUsedBytes() + bulkPool.getUsedBytes() + slowPool.getUsedBytes();
     }
