@@ -10,12 +10,11 @@ import io.epochstore.node.cache.OutputReferences.Listing;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.proto.ActionResult;
-import io.epochstore.reapi.proto.Directory;
-import io.epochstore.reapi.proto.Tree;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,7 +32,7 @@ final class OutputCheck {
     private final long deadlineNanos;
     private final MemoryAccount account;
     private final Consumer<Boolean> callback;
-    private final Set<Blob> outputs = new LinkedHashSet<>();
+    private final List<Blob> outputs = new ArrayList<>();
     private final Set<Listing> knownListings = new HashSet<>();
     private final Deque<Listing> unreadListings = new ArrayDeque<>();
     private int pendingReadCount;
@@ -83,7 +82,7 @@ final class OutputCheck {
     }
 
     private void readListing(Listing listing) {
-        if (listing.size() > MAX_LISTING_BYTES || !account.tryReserve(listing.size())) {
+        if (listing.size() > MAX_LISTING_BYTES || !tryReserveListing(listing.size())) {
             hasFailed = true;
             return;
         }
@@ -91,12 +90,10 @@ final class OutputCheck {
         blobs.readBytes(listing.digest(), listing.size(), result -> {
             if (result instanceof GetResult.Found found && found.size() == listing.size()) {
                 byte[] content = found.content();
-                loop.offload(() -> estimateListingBytes(listing, content), byteCount -> {
-                    if (account.tryReserve(byteCount)) {
-                        loop.offload(() -> OutputReferences.fromListing(listing, content), this::finishRead);
-                    } else {
-                        finishRead(Optional.empty());
-                    }
+                loop.offload(() -> OutputReferences.fromListing(listing, content), references -> {
+                    // The children of a Directory take the memory of its content, as entries of knownListings.
+                    account.release(listing.isTree() ? listing.size() : 0);
+                    finishRead(references);
                 });
             } else {
                 loop.execute(() -> finishRead(Optional.empty()));
@@ -104,13 +101,20 @@ final class OutputCheck {
         });
     }
 
-    private static long estimateListingBytes(Listing listing, byte[] content) {
-        try {
-            return estimateMemoryBytes(
-                    listing.isTree() ? Tree.getDefaultInstance() : Directory.getDefaultInstance(), content);
-        } catch (InvalidProtocolBufferException e) {
-            return 0; // The parse fails likewise, before it allocates anything.
+    /**
+     * Reserves {@code size} for a listing's content, and as much for its references: a digest takes about 75 bytes in either form. Only the
+     * content must be within the account's share, which is half of the free memory, so both fit the budget.
+     */
+    private boolean tryReserveListing(long size) {
+        if (!account.tryReserve(size)) {
+            return false;
         }
+        account.charge(size);
+        if (blobs.getBudget().isOvercommitted()) {
+            account.release(2 * size);
+            return false;
+        }
+        return true;
     }
 
     private void finishRead(Optional<OutputReferences> references) {

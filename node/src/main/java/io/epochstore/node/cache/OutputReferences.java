@@ -1,21 +1,28 @@
 package io.epochstore.node.cache;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.epochstore.core.Digest;
-import io.epochstore.reapi.BoundedParser;
 import io.epochstore.reapi.SizedDigests;
 import io.epochstore.reapi.proto.ActionResult;
 import io.epochstore.reapi.proto.Directory;
 import io.epochstore.reapi.proto.DirectoryNode;
+import io.epochstore.reapi.proto.FileNode;
 import io.epochstore.reapi.proto.OutputDirectory;
 import io.epochstore.reapi.proto.SizedDigest;
+import io.epochstore.reapi.proto.SymlinkNode;
 import io.epochstore.reapi.proto.Tree;
+import java.io.IOException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * The blobs to which one message refers directly. The empty blob is omitted, since the Remote Execution API defines it as present.
@@ -30,21 +37,28 @@ record OutputReferences(List<Blob> blobs, List<Listing> listings) {
     record Listing(Digest digest, long size, boolean isTree) {}
 
     private interface Collector {
-        void addReferences(OutputReferences references) throws InvalidProtocolBufferException;
+        void addReferences(OutputReferences references) throws IOException;
     }
+
+    private interface FieldVisitor {
+        void visitField(int fieldNumber, ByteString value) throws IOException;
+    }
+
+    /** Bounds the objects of one file, directory or link. Far above any file system's limits on names. */
+    private static final int MAX_NODE_BYTES = 64 << 10;
 
     static Optional<OutputReferences> fromResult(ActionResult result) {
         return collectReferences(references -> references.addResult(result));
     }
 
+    /** Parses one file at a time, since the objects of a whole listing take several times its size. */
     static Optional<OutputReferences> fromListing(Listing listing, byte[] content) {
         return collectReferences(references -> {
+            ByteString encoded = UnsafeByteOperations.unsafeWrap(content);
             if (listing.isTree()) {
-                references.addTree(BoundedParser.parseMessage(Tree.getDefaultInstance(), content));
+                references.addTree(encoded);
             } else {
-                Directory directory = BoundedParser.parseMessage(Directory.getDefaultInstance(), content);
-                references.addFiles(directory);
-                directory.getDirectoriesList().forEach(child -> references.addListing(child.getDigest(), false));
+                references.addDirectory(encoded, child -> references.addListing(child, false));
             }
         });
     }
@@ -54,7 +68,7 @@ record OutputReferences(List<Blob> blobs, List<Listing> listings) {
         try {
             collector.addReferences(references);
             return Optional.of(references);
-        } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+        } catch (IOException | IllegalArgumentException e) {
             return Optional.empty();
         }
     }
@@ -77,22 +91,58 @@ record OutputReferences(List<Blob> blobs, List<Listing> listings) {
         }
     }
 
-    private void addTree(Tree tree) {
-        Set<Digest> childDigests = new HashSet<>(Set.of(SizedDigests.EMPTY_DIGEST));
-        tree.getChildrenList().forEach(child -> childDigests.add(Digest.compute(child.toByteArray())));
-        Stream.concat(Stream.of(tree.getRoot()), tree.getChildrenList().stream())
-                .forEach(directory -> {
-                    addFiles(directory);
-                    for (DirectoryNode child : directory.getDirectoriesList()) {
-                        if (!childDigests.contains(SizedDigests.parseDigest(child.getDigest()))) {
-                            throw new IllegalArgumentException("the tree lacks the directory name=" + child.getName());
-                        }
-                    }
-                });
+    private void addTree(ByteString tree) throws IOException {
+        Set<Digest> missingDigests = new HashSet<>();
+        visitFields(tree, (fieldNumber, directory) -> {
+            if (fieldNumber == Tree.ROOT_FIELD_NUMBER || fieldNumber == Tree.CHILDREN_FIELD_NUMBER) {
+                addDirectory(directory, child -> missingDigests.add(SizedDigests.parseDigest(child)));
+            }
+        });
+        missingDigests.remove(SizedDigests.EMPTY_DIGEST);
+        MessageDigest hasher = Digest.createHasher();
+        visitFields(tree, (fieldNumber, directory) -> {
+            if (fieldNumber == Tree.CHILDREN_FIELD_NUMBER && !missingDigests.isEmpty()) {
+                hasher.update(directory.asReadOnlyByteBuffer());
+                missingDigests.remove(Digest.fromBytes(hasher.digest()));
+            }
+        });
+        if (!missingDigests.isEmpty()) {
+            throw new IllegalArgumentException("the tree lacks directoryCount=" + missingDigests.size());
+        }
     }
 
-    private void addFiles(Directory directory) {
-        directory.getFilesList().forEach(file -> addBlob(file.getDigest()));
+    private void addDirectory(ByteString directory, Consumer<SizedDigest> childConsumer) throws IOException {
+        visitFields(directory, (fieldNumber, node) -> {
+            if (node.size() > MAX_NODE_BYTES) {
+                throw new IllegalArgumentException(
+                        "a node has size=%d, expected at most %d".formatted(node.size(), MAX_NODE_BYTES));
+            }
+            switch (fieldNumber) {
+                case Directory.FILES_FIELD_NUMBER ->
+                    addBlob(FileNode.parseFrom(node).getDigest());
+                case Directory.DIRECTORIES_FIELD_NUMBER ->
+                    childConsumer.accept(DirectoryNode.parseFrom(node).getDigest());
+                case Directory.SYMLINKS_FIELD_NUMBER -> {
+                    if (SymlinkNode.parseFrom(node).getName().isEmpty()) {
+                        throw new IllegalArgumentException("a symbolic link has an empty name");
+                    }
+                }
+                default -> {}
+            }
+        });
+    }
+
+    /** Passes each length-delimited field of {@code message} to {@code visitor}, without copying it. */
+    private static void visitFields(ByteString message, FieldVisitor visitor) throws IOException {
+        CodedInputStream input = message.newCodedInput();
+        input.enableAliasing(true);
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                visitor.visitField(WireFormat.getTagFieldNumber(tag), input.readBytes());
+            } else if (!input.skipField(tag)) {
+                throw new InvalidProtocolBufferException("tag=%d ends no group".formatted(tag));
+            }
+        }
     }
 
     private void addListing(SizedDigest message, boolean isTree) {

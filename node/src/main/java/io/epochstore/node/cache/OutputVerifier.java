@@ -4,14 +4,15 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.cache.OutputReferences.Blob;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +48,7 @@ final class OutputVerifier {
         this.savedSizeQuery = savedSizeQuery;
     }
 
-    /** Tells {@code callback} whether all {@code outputs} are saved. Starts no reads after {@code deadlineNanos}. */
+    /** Tells {@code callback} whether all {@code outputs}, which may repeat, are saved. Starts no reads after {@code deadlineNanos}. */
     void verifyOutputs(Collection<Blob> outputs, long deadlineNanos, Consumer<Boolean> callback) {
         var check = new Check(outputs.iterator(), deadlineNanos, callback);
         if (outputs.stream()
@@ -79,11 +80,10 @@ final class OutputVerifier {
     }
 
     private void verifyNextSlice(Check check, Consumer<Boolean> callback) {
-        List<Blob> slice = new ArrayList<>();
+        Set<Blob> slice = new LinkedHashSet<>();
         for (long byteCount = 0; byteCount < SLICE_BYTES && check.remainingOutputs.hasNext(); ) {
             Blob output = check.remainingOutputs.next();
-            if (needsVerification(output)) {
-                slice.add(output);
+            if (needsVerification(output) && slice.add(output)) {
                 byteCount += getChargeBytes(output);
             }
         }
