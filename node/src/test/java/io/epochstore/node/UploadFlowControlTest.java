@@ -140,6 +140,19 @@ class UploadFlowControlTest extends NodeTestBase {
     }
 
     @Test
+    void requestsThatArriveAfterTheAbortStageNothing() {
+        long expectedFreeBytes = stores.getFirst().getStatus().freeBytes();
+        call(0, new AbortUpload(1, BLOB_DIGEST));
+
+        assertFailure(call(0, new OpenUpload(1, BLOB_DIGEST, BLOB.length)), ErrorCode.CONTENT_NEEDED);
+        assertFailure(
+                call(0, new StageChunk(1, BLOB_DIGEST, BLOB.length, 0, new byte[Limits.CHUNK_BYTES])),
+                ErrorCode.CONTENT_NEEDED);
+
+        assertThat(stores.getFirst().getStatus().freeBytes()).isGreaterThan(expectedFreeBytes - Limits.CHUNK_BYTES);
+    }
+
+    @Test
     void refusesToOpenAnUploadWithAnInvalidSize() {
         call(0, new OpenUpload(1, BLOB_DIGEST, BLOB.length));
 

@@ -15,7 +15,9 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.WriteResult;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class UploadRegistry {
     private static final long BUDGET_BYTES = 96 << 20;
 
     private static final long OPEN_UPLOAD_BYTES = 2048;
+    private static final int MAX_ABORTED_UPLOAD_COUNT = 16_384;
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long GRANT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -52,6 +55,7 @@ public final class UploadRegistry {
 
     private final NodeContext context;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private final SequencedSet<Long> abortedUploadIds = new LinkedHashSet<>();
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
     private final MemoryAccount openUploadAccount = budget.openAccount(Priority.INTERACTIVE);
     private final UploadPacer pacer;
@@ -177,7 +181,17 @@ public final class UploadRegistry {
         return entry.upload;
     }
 
+    /** Ends the upload for good. Its earlier requests may still arrive, and must not open it again. */
     public void abortUpload(long uploadId) {
+        abortedUploadIds.addLast(uploadId);
+        if (abortedUploadIds.size() > MAX_ABORTED_UPLOAD_COUNT) {
+            abortedUploadIds.removeFirst();
+        }
+        dropUpload(uploadId);
+    }
+
+    /** Deletes what was staged. The client may start again with the same {@code uploadId}. */
+    private void dropUpload(long uploadId) {
         Entry entry = entries.get(uploadId);
         if (entry != null) {
             removeEntry(uploadId, entry);
@@ -197,7 +211,7 @@ public final class UploadRegistry {
         Entry entry = entries.computeIfAbsent(uploadId, _ -> new Entry(digest, size));
         WriteResult status = entry.upload.getStatus();
         if (status != WriteResult.OK) {
-            abortUpload(uploadId);
+            dropUpload(uploadId);
             responder.accept(describeFailure(context.view(), status));
             return null;
         }
@@ -243,6 +257,9 @@ public final class UploadRegistry {
     }
 
     private @Nullable Failure findRefusal(long uploadId, Digest digest, long size) {
+        if (abortedUploadIds.contains(uploadId)) {
+            return describeFailure(context.view(), WriteResult.ABORTED);
+        }
         if (size > Limits.MAX_BLOB_BYTES) {
             return context.view()
                     .createFailure(
@@ -291,7 +308,7 @@ public final class UploadRegistry {
         new LinkedHashMap<>(entries).forEach((uploadId, entry) -> {
             long idleNanos = nowNanos - entry.lastActivityNanos;
             if (idleNanos > IDLE_TIMEOUT_NANOS) {
-                abortUpload(uploadId);
+                dropUpload(uploadId);
             } else if (idleNanos > GRANT_TIMEOUT_NANOS) {
                 entry.grant.revoke();
             } else {
