@@ -56,6 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final boolean isSurplus;
     private final InputBacklog backlog = new InputBacklog();
     private final ResponseWriter writer;
+    private final ProcessingResponse processingResponse;
     private ServerLoop loop;
 
     /** Holds the backlog and the unsent responses. Null while the connection is on no loop: it moves, or has closed. */
@@ -105,6 +106,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         isLastExchange = isSurplus;
         loop = assignment.getTargetLoop();
         writer = new ResponseWriter(channel, this::recordProgress);
+        processingResponse = new ProcessingResponse(writer);
     }
 
     @Override
@@ -231,8 +233,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void writeProcessingLine() {
+        processingResponse.writeNextLine();
+    }
+
     /** Adds the headers that every response has, and decides whether the connection stays open. */
     void prepareResponse(HttpExchange respondingExchange, HttpResponseStatus status) {
+        processingResponse.endResponse();
         long length = respondingExchange.getContentLength();
         if (isBodyPending && (isContinuePending || length < 0 || length > MAX_DISCARD_BYTES)) {
             isLastExchange = true;

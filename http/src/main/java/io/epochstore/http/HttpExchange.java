@@ -11,12 +11,16 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -192,6 +196,23 @@ public final class HttpExchange {
     public void setBodyPaused(boolean isPaused) {
         if (!isComplete) {
             connection.setBodyPaused(isPaused);
+        }
+    }
+
+    /**
+     * Sends a line of a {@code 102 Processing} response after each {@code interval}, until the final response begins. Called on the loop,
+     * after the request body has ended. HTTP/1.0 has no interim responses.
+     */
+    public void startProcessingResponse(Duration interval) {
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+            Runnable writeLine = () -> {
+                if (!isResponseStarted) {
+                    connection.writeProcessingLine();
+                }
+            };
+            Future<?> timer = getEventLoop()
+                    .scheduleWithFixedDelay(writeLine, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+            addCompletionListener(() -> timer.cancel(false));
         }
     }
 

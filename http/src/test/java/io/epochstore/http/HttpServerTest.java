@@ -93,6 +93,24 @@ class HttpServerTest {
     }
 
     @Test
+    void sendsOneProcessingResponseLineByLineUntilTheFinalResponse() throws Exception {
+        RawConnection connection = connect().sendText("GET /hold HTTP/1.1\n\n");
+        HttpExchange exchange = heldExchanges.take();
+        loop.execute(() -> exchange.startProcessingResponse(Duration.ofMillis(5)));
+
+        assertThat(connection.readLine()).isEqualTo("HTTP/1.1 102 Processing");
+        assertThat(connection.readLine()).isEqualTo("Epochstore-Processing: true");
+        exchange.sendJson(OK, "a");
+        for (String line = connection.readLine(); !line.isEmpty(); line = connection.readLine()) {
+            assertThat(line).isEqualTo("Epochstore-Processing: true");
+        }
+
+        assertThat(connection.readReply().body()).isEqualTo("\"a\"");
+        assertThat(connection.sendText("GET /echo/a HTTP/1.1\n\n").readReply().status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aggregatesChunkedBodyAfterContinue() throws IOException {
         RawConnection connection =
                 connect().sendText("POST /json HTTP/1.1\nTransfer-Encoding: chunked\nExpect: 100-continue\n\n");

@@ -67,7 +67,7 @@ final class RawConnection implements AutoCloseable {
         socket.close();
     }
 
-    private String readLine() throws IOException {
+    String readLine() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         for (int value = input.read(); value != '\n'; value = input.read()) {
             if (value < 0) {

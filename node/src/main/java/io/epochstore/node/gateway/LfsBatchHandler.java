@@ -93,6 +93,7 @@ record LfsBatchHandler(
                 .map(Pointer::getDigest)
                 .distinct()
                 .toList();
+        LfsKeepAlive.startKeepAlive(exchange);
         switch (request.operation()) {
             case "upload" -> {
                 writePolicy.authorizeRequest(exchange);

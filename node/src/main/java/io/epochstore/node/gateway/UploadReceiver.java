@@ -45,6 +45,7 @@ final class UploadReceiver implements BodyConsumer, Upload.Listener {
 
     @Override
     public void endBody() {
+        LfsKeepAlive.startKeepAlive(exchange);
         upload.endContent();
     }
 
