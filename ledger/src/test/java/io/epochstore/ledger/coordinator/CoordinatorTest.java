@@ -131,7 +131,7 @@ class CoordinatorTest {
 
     @Test
     void registersANodeThatReportsEveryPossiblePartitionAsLost() {
-        var profile = new NodeProfile(new Endpoint("node-9", "a", 1), "", "rack-0", "host-9", 1);
+        var profile = new NodeProfile(new Endpoint("node-99", "a", 1), "", "rack-0", "host-9", 1);
         var request = new LedgerRequest.Register(
                 fixture.getState().map().clusterId(),
                 profile,
