@@ -13,15 +13,15 @@ final class ArraySink implements ChunkSink {
     private static final long MAX_ARRAY_BYTES =
             Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 2);
 
-    private final TransferQueue queue;
+    private final OperationContext context;
     private final BlobRange range;
     private TransferQueue.@Nullable Permit permit;
     private byte[] array = {};
     private int filledBytes;
     private long length;
 
-    ArraySink(TransferQueue queue, BlobRange range) {
-        this.queue = queue;
+    ArraySink(OperationContext context, BlobRange range) {
+        this.context = context;
         this.range = range;
     }
 
@@ -39,8 +39,8 @@ final class ArraySink implements ChunkSink {
             // Its array is filled and handed over in one step.
             callback.accept(null);
         } else {
-            permit = queue.createPermit(length);
-            permit.acquire(() -> callback.accept(null));
+            permit = context.arrayReads.createPermit(length);
+            DownloadWaiter.acquirePermit(context, permit, callback);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import java.util.function.Consumer;
 
@@ -7,11 +8,16 @@ import java.util.function.Consumer;
 public interface BlobSource {
     /** Returns a source that reads {@code content} without copying it first. */
     static BlobSource fromBytes(byte[] content) {
-        return fromPayload(new Payload(content));
+        // A socket copies an array into direct memory.
+        return wrapPayload(new Payload(content), content.length > Limits.MAX_INLINE_BYTES);
     }
 
     /** Returns a source that retains {@code content} until it is closed. */
     static BlobSource fromPayload(Payload content) {
+        return wrapPayload(content, false);
+    }
+
+    private static BlobSource wrapPayload(Payload content, boolean needsBuffers) {
         content.retain();
         return new BlobSource() {
             @Override
@@ -25,6 +31,11 @@ public interface BlobSource {
             }
 
             @Override
+            public boolean needsBuffers() {
+                return needsBuffers;
+            }
+
+            @Override
             public void close() {
                 content.release();
             }
@@ -32,6 +43,11 @@ public interface BlobSource {
     }
 
     long getSize();
+
+    /** Whether each request with this content takes direct memory of its own, which the client must then limit. */
+    default boolean needsBuffers() {
+        return false;
+    }
 
     /** Reads up to {@link Limits#CHUNK_BYTES}. Calls {@code callback} once, on the loop, possibly before it returns. */
     void readChunk(long offset, int length, Consumer<ChunkResult> callback);

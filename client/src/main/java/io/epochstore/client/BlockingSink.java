@@ -32,7 +32,12 @@ final class BlockingSink implements ChunkSink {
             loop.execute(() -> callback.accept(error));
         };
         content.retain();
-        blockingExecutor.execute(() -> loop.runGuarded(write));
+        try {
+            blockingExecutor.execute(() -> loop.runGuarded(write));
+        } catch (OutOfMemoryError e) {
+            content.release();
+            callback.accept(new Failed(ErrorCode.UNAVAILABLE, "cannot start a thread for the output: " + e));
+        }
     }
 
     @Override

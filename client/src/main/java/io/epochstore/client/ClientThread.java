@@ -99,7 +99,10 @@ final class ClientThread {
     private void replaceClient(Throwable cause) {
         Failed error = new Failed(ErrorCode.UNAVAILABLE, "a client thread has thrown " + cause);
         ProtocolClient failedClient = loop.client();
-        loop = createLoop();
+        ClientLoop newLoop = createLoop();
+        // The seeds may have left the cluster since the first map was fetched.
+        eventLoop.execute(() -> newLoop.client().inheritMap(failedClient));
+        loop = newLoop;
         eventLoop.execute(() -> failedClient.abortTransfers(error));
         failOperations(new OperationFailedException(error).initCause(cause));
         LOG.error("uncaught exception on a client thread; its operations have failed", cause);

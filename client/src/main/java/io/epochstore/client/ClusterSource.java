@@ -66,6 +66,11 @@ final class ClusterSource implements BlobSource {
 
     @Override
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
+        readChunk(offset, length, 0, callback);
+    }
+
+    /** The {@code elapsedNanos} that the caller has already waited for this chunk count toward the timeout. */
+    void readChunk(long offset, int length, long elapsedNanos, Consumer<ChunkResult> callback) {
         if (offset == 0 && length == firstChunk.getLength()) {
             recordHolder(holder);
             callback.accept(new ChunkResult.Chunk(firstChunk));
@@ -75,7 +80,7 @@ final class ClusterSource implements BlobSource {
         boolean isRecordVerified = check == Check.EVERY_RECORD && recordIndex == verifiedRecordIndex;
         var query = new ReadQuery.Range(
                 digest, size, offset, length, chooseVerifier(offset, length), isRecordVerified ? verifiedPeer : null);
-        ReadOperation.startRead(context, query, holder, (result, servingPeer) -> {
+        var read = new ReadOperation(context, query, holder, false, (result, servingPeer) -> {
             recordHolder(servingPeer);
             verifiedPeer = servingPeer;
             verifiedRecordIndex = recordIndex;
@@ -89,6 +94,7 @@ final class ClusterSource implements BlobSource {
                         case Failed error -> error;
                     });
         });
+        read.startAfterWait(elapsedNanos);
     }
 
     /** Serves the first chunk from {@code content} while {@code action} runs. A transfer that has to wait reads it again. */

@@ -106,14 +106,19 @@ final class Download {
     }
 
     private void awaitCapacity(ClusterSource source) {
-        sink.awaitCapacity(error -> {
-            if (error != null) {
-                finish(error);
-            } else if (needsPermit) {
-                permit = context.downloads.createPermit(range.getLength(size), 1);
-                permit.acquire(() -> startAttempt(source, addCache(source)));
-            } else {
+        Consumer<@Nullable Failed> start = error -> {
+            if (error == null) {
                 startAttempt(source, addCache(source));
+            } else {
+                finish(error);
+            }
+        };
+        sink.awaitCapacity(error -> {
+            if (error == null && needsPermit) {
+                permit = context.downloads.createPermit(range.getLength(size), 1);
+                DownloadWaiter.acquirePermit(context, permit, start);
+            } else {
+                start.accept(error);
             }
         });
     }
@@ -131,7 +136,7 @@ final class Download {
     /** Reads from {@code source}, which is {@code replicas} or a cache in front of them. */
     private void startAttempt(ClusterSource replicas, BlobSource source) {
         DownloadVerifier verifier = isHashed() ? sink.createVerifier(context.loop, range.digest()) : null;
-        ChunkSink target = sink;
+        ChunkSink target = this::writeChunk;
         if (verifier != null) {
             target = (Payload content, Consumer<@Nullable Failed> written) ->
                     writeHashedChunk(verifier, content, written);
@@ -155,8 +160,15 @@ final class Download {
                     ErrorCode.DAMAGED_COPY, "the downloaded content does not match digest=" + range.digest()));
         } else {
             writtenBytes += content.getLength();
-            sink.writeChunk(content, written);
+            writeChunk(content, written);
         }
+    }
+
+    private void writeChunk(Payload content, Consumer<@Nullable Failed> written) {
+        if (needsPermit) {
+            context.downloads.recordProgress();
+        }
+        sink.writeChunk(content, written);
     }
 
     /** Returns whether another attempt has started. */

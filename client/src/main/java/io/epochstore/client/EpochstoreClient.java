@@ -8,12 +8,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -29,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * actions must not block.
  */
 public final class EpochstoreClient implements AutoCloseable {
-    private static final Executor BLOCKING_EXECUTOR = Thread::startVirtualThread;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Platform threads, since a write to a pipe would keep the carrier of a virtual thread for as long as it blocks. */
+    private static final Executor BLOCKING_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("epochstore-client-output-", 0).daemon().factory());
 
     private final LoopPool pool;
 
@@ -94,7 +100,7 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     public CompletableFuture<PutResult.Saved> putAsync(Path file) {
-        return CompletableFuture.supplyAsync(() -> put(file), BLOCKING_EXECUTOR);
+        return pool.submitFileTransfer(() -> put(file));
     }
 
     /** Returns a blob's verified content. */
@@ -123,7 +129,7 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> getAsync(Digest digest, Path file) {
-        return CompletableFuture.supplyAsync(() -> get(digest, file), BLOCKING_EXECUTOR);
+        return pool.submitFileTransfer(() -> get(digest, file));
     }
 
     /**
@@ -195,7 +201,11 @@ public final class EpochstoreClient implements AutoCloseable {
     /** Waits up to a second for operations and third copies in progress, and then fails those that remain. */
     @Override
     public void close() {
-        pool.close();
+        close(CLOSE_TIMEOUT);
+    }
+
+    void close(Duration timeout) {
+        pool.close(timeout);
         closingOutputs.forEach(output -> output.closeOutput().complete(null));
     }
 

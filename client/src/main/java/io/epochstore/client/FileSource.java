@@ -56,6 +56,11 @@ public final class FileSource implements BlobSource {
         });
     }
 
+    @Override
+    public boolean needsBuffers() {
+        return true;
+    }
+
     /** Closes the file off the loop, since the last close of a deleted file frees its blocks. */
     @Override
     public void close() {

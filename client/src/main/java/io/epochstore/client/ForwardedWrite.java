@@ -70,6 +70,9 @@ final class ForwardedWrite extends ClientOperation {
         if (upload != null && upload.isQueued()) {
             return super.getDeadlineNanos() + Math.max(0, upload.getLastProgressNanos() - startNanos);
         }
+        if (sequence.isWaitingForBuffer()) {
+            return super.getDeadlineNanos() + Math.max(0, context.uploads.getLastProgressNanos() - startNanos);
+        }
         return forwarder == null ? super.getDeadlineNanos() : context.loop.readNanos() + context.timeoutNanos;
     }
 
@@ -102,6 +105,7 @@ final class ForwardedWrite extends ClientOperation {
 
     private void finish(@Nullable Response response) {
         markFinished();
+        sequence.cancelBufferWait();
         if (response instanceof Response.Saved(long epoch, boolean wasPresent)) {
             source.close();
             // The content of a large blob is sent only after the members have reported that they lack it.
@@ -143,16 +147,25 @@ final class ForwardedWrite extends ClientOperation {
 
         @Override
         void sendPut() {
-            source.readChunk(0, (int) size, result -> {
-                if (result instanceof ChunkResult.Chunk(Payload content)) {
-                    sendWrite(
-                            new BlobRequest.Put(context.router.getEpoch(), digest, content),
-                            size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
-                            ForwardedWrite.this::finish);
-                } else {
-                    finish(null);
-                }
-            });
+            reserveBuffer(
+                    false,
+                    releaseBuffer -> source.readChunk(0, (int) size, result -> sendContent(result, releaseBuffer)));
+        }
+
+        private void sendContent(ChunkResult result, Runnable releaseBuffer) {
+            if (!(result instanceof ChunkResult.Chunk(Payload content))) {
+                finish(null);
+                releaseBuffer.run();
+                return;
+            }
+            sendWrite(
+                    new BlobRequest.Put(context.router.getEpoch(), digest, content),
+                    size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+                    response -> {
+                        recordPutResponse(response);
+                        finish(response);
+                        releaseBuffer.run();
+                    });
         }
 
         @Override

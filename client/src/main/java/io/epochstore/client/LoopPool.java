@@ -3,9 +3,12 @@ package io.epochstore.client;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The threads of an {@link EpochstoreClient}: hands operations to them, bounds those, and ends them on close. */
 final class LoopPool {
     private static final Logger LOG = LoggerFactory.getLogger(LoopPool.class);
-    private static final long CLOSE_GRACE_MILLIS = 1000;
+
     private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long BUFFER_RELEASE_MILLIS = 100;
     private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,6 +37,10 @@ final class LoopPool {
     /** Recovers the threads. Unlike a task on a loop, it can be woken, and can try again, while the heap is full. */
     private final Thread supervisor;
 
+    /** The result of each file transfer, by its thread. Such a thread may submit operations while the pool is closing. */
+    private final Map<Thread, CompletableFuture<?>> fileTransfers = new ConcurrentHashMap<>();
+
+    private volatile boolean isClosing;
     private volatile boolean isClosed;
 
     LoopPool(int threadCount, ClientConfig config, Function<NettyEventLoop, Transport> transportFactory) {
@@ -66,9 +73,11 @@ final class LoopPool {
             pendingCount += thread.getPendingCount();
         }
         ClientThread thread = threads.get(ThreadLocalRandom.current().nextInt(threads.size()));
-        if (isClosed || pendingCount >= maxOperationCount) {
-            throw new OperationFailedException(
-                    isClosed ? CLOSED : thread.getLoop().client().recordOverload());
+        if (isClosed || (isClosing && !fileTransfers.containsKey(Thread.currentThread()))) {
+            throw new OperationFailedException(CLOSED);
+        }
+        if (pendingCount >= maxOperationCount) {
+            throw new OperationFailedException(thread.getLoop().client().recordOverload());
         }
         CompletableFuture<T> future = new CompletableFuture<>();
 
@@ -77,6 +86,29 @@ final class LoopPool {
         if (isClosed) {
             // The thread may have stopped, and have failed its operations, before this one was registered.
             future.completeExceptionally(new OperationFailedException(CLOSED));
+        }
+        return future;
+    }
+
+    /** Runs {@code transfer}, which opens a file and waits for its operations, on a virtual thread. {@link #close} covers all of it. */
+    <T> CompletableFuture<T> submitFileTransfer(Supplier<T> transfer) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Thread thread = Thread.ofVirtual().unstarted(() -> {
+            try {
+                future.complete(transfer.get());
+            } catch (Throwable e) {
+                future.completeExceptionally(new CompletionException(e));
+            } finally {
+                fileTransfers.remove(Thread.currentThread());
+            }
+        });
+        // Registered first, so that a concurrent close either finds the transfer or is seen here.
+        fileTransfers.put(thread, future);
+        if (isClosing) {
+            fileTransfers.remove(thread);
+            future.completeExceptionally(new CompletionException(new OperationFailedException(CLOSED)));
+        } else {
+            thread.start();
         }
         return future;
     }
@@ -93,16 +125,21 @@ final class LoopPool {
         }
     }
 
-    /** Gives the operations in progress a moment to finish, then fails the rest and stops the threads. */
-    void close() {
-        if (isClosed) {
+    /** Gives the operations in progress {@code timeout} to finish, then fails the rest and stops the threads. */
+    void close(Duration timeout) {
+        if (isClosing) {
             return;
         }
-        isClosed = true;
+        isClosing = true;
         boolean mayBlock = !isOnLoop();
         if (mayBlock) {
-            waitUntil(client -> client.getOperationCount() == 0, CLOSE_GRACE_MILLIS);
+            long startNanos = System.nanoTime();
+            waitForFileTransfers(timeout.toMillis());
+            waitUntil(
+                    ProtocolClient::isIdle,
+                    timeout.minusNanos(System.nanoTime() - startNanos).toMillis());
         }
+        isClosed = true;
         listLoops().forEach(loop -> loop.eventLoop().execute(() -> loop.client().abortTransfers(CLOSED)));
         if (mayBlock) {
             waitUntil(client -> !client.hasPendingChunkReads(), BUFFER_RELEASE_MILLIS);
@@ -112,6 +149,21 @@ final class LoopPool {
             thread.failOperations(new OperationFailedException(CLOSED));
         }
         LockSupport.unpark(supervisor);
+        if (mayBlock) {
+            // A failed download deletes its temporary file.
+            waitForFileTransfers(BUFFER_RELEASE_MILLIS);
+        }
+        fileTransfers
+                .values()
+                .forEach(future ->
+                        future.completeExceptionally(new CompletionException(new OperationFailedException(CLOSED))));
+    }
+
+    private void waitForFileTransfers(long timeoutMillis) {
+        CountDownLatch latch = new CountDownLatch(1);
+        var _ = CompletableFuture.allOf(fileTransfers.values().toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> latch.countDown());
+        awaitLatch(latch, timeoutMillis);
     }
 
     private void superviseThreads() {
@@ -143,6 +195,10 @@ final class LoopPool {
     private void waitUntil(Predicate<ProtocolClient> condition, long timeoutMillis) {
         CountDownLatch latch = new CountDownLatch(threads.size());
         listLoops().forEach(loop -> loop.eventLoop().execute(() -> pollCondition(loop, condition, latch)));
+        awaitLatch(latch, timeoutMillis);
+    }
+
+    private static void awaitLatch(CountDownLatch latch, long timeoutMillis) {
         try {
             if (!latch.await(timeoutMillis, TimeUnit.MILLISECONDS)) {
                 LOG.debug("closing with operations or third copies in progress");

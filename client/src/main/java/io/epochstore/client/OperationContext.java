@@ -5,6 +5,7 @@ import io.epochstore.client.routing.Router;
 import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.client.routing.TransferSlots;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the operations of one client share. Confined to the client's loop. */
 final class OperationContext {
+    /** The unit of {@link #uploads}. A staged upload takes the slots of one chunk, and a {@code Put} those of its content. */
+    private static final int UPLOAD_SLOT_BYTES = 1024;
+
     private static final int MAX_HASH_PASSES = 16;
     private static final long MIN_CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long WRITE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -79,7 +83,7 @@ final class OperationContext {
         sizePredictor = new SizePredictor(loop);
         readAhead = new ReadAheadPool(config.maxChunkCount() - config.getMaxTransferCount());
         downloads = new TransferSlots(loop, config.getMaxTransferCount());
-        uploads = new TransferSlots(loop, config.getMaxTransferCount());
+        uploads = new TransferSlots(loop, config.getMaxTransferCount() * (Limits.CHUNK_BYTES / UPLOAD_SLOT_BYTES));
         hashPasses = new TransferSlots(loop, MAX_HASH_PASSES);
         arrayReads = new TransferQueue(config.maxArrayBytes());
     }
@@ -106,6 +110,11 @@ final class OperationContext {
                 sharedReadCount,
                 "write_retries",
                 writeRetryCount));
+    }
+
+    /** Returns the permit for sending a blob of {@code size} bytes to one node. */
+    TransferQueue.Permit createUploadPermit(long size) {
+        return uploads.createPermit(size, Math.ceilDiv(Math.clamp(size, 1, Limits.CHUNK_BYTES), UPLOAD_SLOT_BYTES));
     }
 
     void addOperationCount(int countChange) {

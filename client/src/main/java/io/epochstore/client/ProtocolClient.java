@@ -14,6 +14,7 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -31,6 +32,9 @@ public final class ProtocolClient {
     private final ClientConfig config;
     private final OperationContext context;
     private final Transfers transfers;
+
+    /** The calls that await their result. {@code maxOperationCount} bounds these, and not their steps or third copies. */
+    private int pendingCallCount;
 
     /**
      * Creates a client, which fetches the map when it first needs it.
@@ -75,10 +79,11 @@ public final class ProtocolClient {
     /** Reads {@code source} once to hash it, and again for each replica that lacks the blob. */
     public void put(BlobSource source, Consumer<PutResult> callback) {
         if (admitWrite(source, callback)) {
+            Consumer<PutResult> completion = countCall(callback);
             transfers.computeDigest(
                     source,
-                    digest -> startWrite(digest, source, callback),
-                    error -> failWrite(source, error, callback));
+                    digest -> startWrite(digest, source, completion),
+                    error -> failWrite(source, error, completion));
         }
     }
 
@@ -98,17 +103,19 @@ public final class ProtocolClient {
      * mismatch hashes the content itself.
      */
     public void put(Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        Objects.requireNonNull(digest, "digest");
         if (admitWrite(source, callback)) {
-            startWrite(digest, source, callback);
+            startWrite(digest, source, countCall(callback));
         }
     }
 
     /** Writes with {@code epoch} and does not retry, so an old epoch gets the replicas' {@code STALE_EPOCH}. */
     public void putAtEpoch(long epoch, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        Objects.requireNonNull(digest, "digest");
         if (epoch < 0) {
             failWrite(source, new Failed(ErrorCode.INVALID_REQUEST, "epoch=%d is negative".formatted(epoch)), callback);
         } else if (admitWrite(source, callback)) {
-            WriteOperation.startWrite(context, digest, source, epoch, callback);
+            WriteOperation.startWrite(context, digest, source, epoch, countCall(callback));
         }
     }
 
@@ -119,15 +126,16 @@ public final class ProtocolClient {
 
     /** Reads a range into memory, on the terms of {@link #download}. */
     public void getRange(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
-        if (admitRange(offset, maxLength, callback)) {
-            transfers.readBytes(digest, offset, maxLength, callback);
+        if (admitRange(digest, offset, maxLength, callback)) {
+            transfers.readBytes(digest, offset, maxLength, countCall(callback));
         }
     }
 
     /** Reads a blob's size. Like any read, it does not prove that the blob is saved. */
     public void getSize(Digest digest, Consumer<GetResult> callback) {
+        Objects.requireNonNull(digest, "digest");
         if (admitOperation(callback)) {
-            transfers.readSize(digest, callback);
+            transfers.readSize(digest, countCall(callback));
         }
     }
 
@@ -137,8 +145,8 @@ public final class ProtocolClient {
      * by the node, with the SHA-256 of each chunk.
      */
     public void stream(Digest digest, long offset, long maxLength, ChunkSink sink, Consumer<GetResult> callback) {
-        if (admitRange(offset, maxLength, callback)) {
-            new Download(context, new BlobRange(digest, offset, maxLength), sink, callback).start();
+        if (admitRange(digest, offset, maxLength, callback)) {
+            new Download(context, new BlobRange(digest, offset, maxLength), sink, countCall(callback)).start();
         }
     }
 
@@ -182,7 +190,21 @@ public final class ProtocolClient {
                     "digestCount=%d exceeds the limit of %d".formatted(digests.size(), Limits.MAX_BATCH_DIGESTS);
             refuseOperation(new Failed(ErrorCode.TOO_LARGE, message), callback);
         } else if (admitOperation(callback)) {
-            ExistenceBatch.startBatch(context, digests, evidence, callback);
+            digests.forEach(digest -> Objects.requireNonNull(digest, "digest"));
+            ExistenceBatch.startBatch(context, digests, evidence, countCall(callback));
+        }
+    }
+
+    /** Whether no call and no third copy is in progress. */
+    boolean isIdle() {
+        return pendingCallCount == 0 && getOperationCount() == 0;
+    }
+
+    /** Adopts the map of {@code predecessor}, which ran on the same loop. */
+    void inheritMap(ProtocolClient predecessor) {
+        ClusterMap map = predecessor.context.router.findMap();
+        if (map != null) {
+            adoptMap(map);
         }
     }
 
@@ -226,7 +248,8 @@ public final class ProtocolClient {
         return true;
     }
 
-    private boolean admitRange(long offset, long maxLength, Consumer<GetResult> callback) {
+    private boolean admitRange(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
+        Objects.requireNonNull(digest, "digest");
         if (offset < 0 || maxLength < 0) {
             String message = "offset=%d and maxLength=%d must not be negative".formatted(offset, maxLength);
             refuseOperation(new Failed(ErrorCode.INVALID_REQUEST, message), callback);
@@ -236,11 +259,19 @@ public final class ProtocolClient {
     }
 
     private boolean admitOperation(Consumer<? super Failed> callback) {
-        if (context.getOperationCount() >= config.maxOperationCount()) {
+        if (pendingCallCount >= config.maxOperationCount()) {
             refuseOperation(recordOverload(), callback);
             return false;
         }
         return true;
+    }
+
+    private <R> Consumer<R> countCall(Consumer<R> callback) {
+        pendingCallCount++;
+        return result -> {
+            pendingCallCount--;
+            callback.accept(result);
+        };
     }
 
     /** Returns the error for an operation past the limit, and lets the queues shed. May be called from any thread. */

@@ -95,6 +95,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         }
     }
 
+    /** Starts the read with a timeout that is shorter by the {@code elapsedNanos} that its caller has already waited. */
+    final void startAfterWait(long elapsedNanos) {
+        context.router.getHedgePolicy().recordReadStart();
+        lastProgressNanos -= elapsedNanos;
+        start();
+    }
+
     @Override
     long getDeadlineNanos() {
         return lastProgressNanos + context.timeoutNanos;
@@ -363,6 +370,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
                     "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));
         } else if (response instanceof Response.InProgress) {
             lastProgressNanos = context.loop.readNanos();
+            context.downloads.recordProgress();
         } else if (!(response instanceof Absent)) {
             recordFailure(convertToFailure(response));
         }

@@ -1,17 +1,20 @@
 package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.ReportDownload;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +38,11 @@ final class RemoteCacheSource implements BlobSource {
 
     private static final int MAX_ATTEMPTS = 3 * ATTEMPTS_PER_ROUND;
 
+    private static final long LIVENESS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final OperationContext context;
     private final Digest digest;
-    private final BlobSource replicas;
+    private final ClusterSource replicas;
     private final Peer countingPeer;
     private final int readerIndex;
     private final Set<Peer> servingPeers = new LinkedHashSet<>();
@@ -48,7 +53,7 @@ final class RemoteCacheSource implements BlobSource {
     private long nextReportNanos;
     private int cacheCount;
 
-    RemoteCacheSource(OperationContext context, Digest digest, BlobSource replicas, Peer countingPeer) {
+    RemoteCacheSource(OperationContext context, Digest digest, ClusterSource replicas, Peer countingPeer) {
         this.context = context;
         this.digest = digest;
         this.replicas = replicas;
@@ -68,9 +73,9 @@ final class RemoteCacheSource implements BlobSource {
             // The read that found the blob has probably returned this chunk.
             replicas.readChunk(offset, length, callback);
         } else if (deferredReads != null) {
-            deferredReads.add(() -> routeRead(offset, length, 0, callback));
+            deferredReads.add(new ChunkRead(offset, length, callback)::startAttempt);
         } else {
-            routeRead(offset, length, 0, callback);
+            new ChunkRead(offset, length, callback).startAttempt();
         }
         if (context.loop.readNanos() - nextReportNanos >= 0) {
             nextReportNanos = context.loop.readNanos() + ReportDownload.INTERVAL_NANOS;
@@ -119,44 +124,112 @@ final class RemoteCacheSource implements BlobSource {
         }
     }
 
-    /** A cached read is not hedged: on saturated links every read is slow, and a second copy would halve the goodput. */
-    private void routeRead(long offset, int length, int attemptIndex, Consumer<ChunkResult> callback) {
-        Peer peer = attemptIndex % ATTEMPTS_PER_ROUND < ATTEMPTS_PER_ROUND - 1
-                ? chooseCache(offset / STRIPE_BYTES, attemptIndex)
-                : null;
-        if (peer == null) {
-            replicas.readChunk(offset, length, result -> {
-                int nextIndex = (attemptIndex / ATTEMPTS_PER_ROUND + 1) * ATTEMPTS_PER_ROUND;
-                if (result instanceof Failed
-                        && cacheCount > 0
-                        && nextIndex < MAX_ATTEMPTS
-                        && context.abortError == null) {
-                    routeRead(offset, length, nextIndex, callback);
-                } else {
-                    callback.accept(result);
-                }
-            });
-            return;
-        }
-        long sendNanos = context.loop.readNanos();
-        var request = new BlobRequest.Read(context.router.getEpoch(), digest, offset, length, false, getSize());
-        peer.sendRequest(Lane.BULK, request, TIMEOUT_FACTOR * context.chunkTimeoutNanos, response -> {
-            if (response instanceof Response.Content content
-                    && content.payload().getLength() == length) {
-                servingPeers.add(peer);
-                context.readPacer.recordLatency(length, context.loop.readNanos() - sendNanos);
-                callback.accept(new ChunkResult.Chunk(content.payload()));
-            } else {
-                routeRead(offset, length, attemptIndex + 1, callback);
-            }
-        });
-    }
-
     /** A reader moves one position for each stripe, which loads the nodes more evenly than a random choice. */
     private @Nullable Peer chooseCache(long stripeIndex, int attemptIndex) {
         return cacheCount == 0
                 ? null
                 : CacheRing.computeRing(context.router, digest)
                         .chooseCache(cacheCount, stripeIndex, readerIndex + stripeIndex + attemptIndex);
+    }
+
+    /** The attempts to read one chunk. They share one timeout, which counts from the last answer of a node that they have asked. */
+    private final class ChunkRead {
+        private final long offset;
+        private final int length;
+        private final Consumer<ChunkResult> callback;
+        private long lastAnswerNanos = context.loop.readNanos();
+        private int attemptIndex;
+        private EventLoop.Timer livenessTimer = () -> {};
+
+        ChunkRead(long offset, int length, Consumer<ChunkResult> callback) {
+            this.offset = offset;
+            this.length = length;
+            this.callback = callback;
+        }
+
+        void startAttempt() {
+            boolean mayAskCache = attemptIndex % ATTEMPTS_PER_ROUND < ATTEMPTS_PER_ROUND - 1 && !hasLongSilence();
+            Peer cache = mayAskCache ? chooseCache(offset / STRIPE_BYTES, attemptIndex) : null;
+            if (cache == null) {
+                readReplicas();
+            } else {
+                readCache(cache);
+            }
+        }
+
+        private void readReplicas() {
+            replicas.readChunk(offset, length, Math.min(getSilenceNanos(), context.timeoutNanos / 2), result -> {
+                attemptIndex = (attemptIndex / ATTEMPTS_PER_ROUND + 1) * ATTEMPTS_PER_ROUND;
+                if (result instanceof Failed
+                        && cacheCount > 0
+                        && attemptIndex < MAX_ATTEMPTS
+                        && context.abortError == null
+                        && checkReplicaLiveness()) {
+                    startAttempt();
+                } else {
+                    callback.accept(result);
+                }
+            });
+        }
+
+        /** A cached read is not hedged: on saturated links every read is slow, and a second copy would halve the goodput. */
+        private void readCache(Peer cache) {
+            long sendNanos = context.loop.readNanos();
+            int sentAttemptIndex = attemptIndex;
+            scheduleLivenessCheck(cache);
+            var request = new BlobRequest.Read(context.router.getEpoch(), digest, offset, length, false, getSize());
+            cache.sendRequest(Lane.BULK, request, TIMEOUT_FACTOR * context.chunkTimeoutNanos, response -> {
+                if (attemptIndex != sentAttemptIndex) {
+                    return;
+                }
+                livenessTimer.cancel();
+                if (response instanceof Response.Content content
+                        && content.payload().getLength() == length) {
+                    servingPeers.add(cache);
+                    context.readPacer.recordLatency(length, context.loop.readNanos() - sendNanos);
+                    callback.accept(new ChunkResult.Chunk(content.payload()));
+                } else {
+                    recordLastAnswer(cache);
+                    attemptIndex++;
+                    startAttempt();
+                }
+            });
+        }
+
+        private void scheduleLivenessCheck(Peer cache) {
+            livenessTimer = context.loop.schedule(LIVENESS_CHECK_INTERVAL_NANOS, () -> {
+                recordLastAnswer(cache);
+                if (hasLongSilence()) {
+                    cache.markImpaired();
+                    attemptIndex++;
+                    startAttempt();
+                } else {
+                    cache.sendLivenessPing(context.timeoutNanos);
+                    scheduleLivenessCheck(cache);
+                }
+            });
+        }
+
+        /** Returns whether some replica has answered lately, so that the replicas are only saturated. */
+        private boolean checkReplicaLiveness() {
+            Route route = context.router.findRoute(digest);
+            for (int index = 0; route != null && index < route.getPeerCount(); index++) {
+                recordLastAnswer(route.getPeer(index));
+            }
+            return !hasLongSilence();
+        }
+
+        private void recordLastAnswer(Peer peer) {
+            lastAnswerNanos += Math.max(0, getSilenceNanos() - peer.getSilenceNanos());
+        }
+
+        private long getSilenceNanos() {
+            return context.loop.readNanos() - lastAnswerNanos;
+        }
+
+        /** The second half of the timeout is left for the replicas. */
+        private boolean hasLongSilence() {
+            return getSilenceNanos() >= context.timeoutNanos / 2;
+        }
     }
 }

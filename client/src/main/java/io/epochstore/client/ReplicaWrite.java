@@ -33,6 +33,7 @@ final class ReplicaWrite extends WriteSequence {
 
     private long attemptEpoch = -1;
     private boolean isRetry;
+    private boolean hasSentPut;
     private boolean isCommitPending;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
@@ -83,7 +84,7 @@ final class ReplicaWrite extends WriteSequence {
 
     boolean isQueued() {
         StagedUpload upload = findUpload();
-        return waiter != null || (upload != null && upload.isQueued());
+        return waiter != null || isWaitingForBuffer() || (upload != null && upload.isQueued());
     }
 
     boolean hasFailed() {
@@ -133,6 +134,13 @@ final class ReplicaWrite extends WriteSequence {
         sendNextRequest();
     }
 
+    /** Extends the deadline only for the first {@link Put}, or a failing one would be repeated for as long as other writes succeed. */
+    void recordQueueProgress() {
+        if (!hasSentPut) {
+            operation.recordUploadProgress(operation.context.uploads.getLastProgressNanos());
+        }
+    }
+
     /** Counts this copy toward the node's backlog until the operation finishes. */
     void chargeBacklog(long byteCount) {
         peer.addBacklogBytes(byteCount - backlogBytes);
@@ -142,6 +150,10 @@ final class ReplicaWrite extends WriteSequence {
     /** Stops whatever has not been sent yet. */
     void cancelAttempt() {
         leaveQueue();
+        if (cancelBufferWait()) {
+            state = State.IDLE;
+            peer.getWindow(getTrafficClass()).releaseSlots((int) size);
+        }
         if (suspendUpload()) {
             state = State.IDLE;
         }
@@ -168,9 +180,16 @@ final class ReplicaWrite extends WriteSequence {
     void sendPut() {
         RequestWindow window = peer.getWindow(getTrafficClass());
         window.acquireSlots((int) size);
-        operation.source.readChunk(0, (int) size, result -> {
-            sendContent(result);
-            window.releaseSlots((int) size);
+        reserveBuffer(staleEpoch >= 0, releaseBuffer -> {
+            if (operation.source.needsBuffers()) {
+                recordQueueProgress();
+                operation.resumeTicks();
+            }
+            hasSentPut = true;
+            operation.source.readChunk(0, (int) size, result -> {
+                sendContent(result, releaseBuffer);
+                window.releaseSlots((int) size);
+            });
         });
     }
 
@@ -212,8 +231,9 @@ final class ReplicaWrite extends WriteSequence {
         chargeBacklog(0);
     }
 
-    private void sendContent(ChunkResult result) {
+    private void sendContent(ChunkResult result, Runnable releaseBuffer) {
         if (operation.isFinished()) {
+            releaseBuffer.run();
             return;
         }
         switch (result) {
@@ -223,8 +243,15 @@ final class ReplicaWrite extends WriteSequence {
                         new Put(attemptEpoch, operation.digest, content),
                         content.getLength(),
                         REQUEST_TIMEOUT_NANOS,
-                        this::handleWriteResponse);
-            case Failed error -> operation.abort(error);
+                        response -> {
+                            recordPutResponse(response);
+                            handleWriteResponse(response);
+                            releaseBuffer.run();
+                        });
+            case Failed error -> {
+                operation.abort(error);
+                releaseBuffer.run();
+            }
         }
     }
 

@@ -68,7 +68,7 @@ final class StagedUpload {
 
     /** Starts an attempt, which ends with {@link WriteSequence#endUploadAttempt}. */
     void startAttempt() {
-        TransferQueue.Permit permit = context.uploads.createPermit(source.getSize(), 1);
+        TransferQueue.Permit permit = context.createUploadPermit(source.getSize());
         clientPermit = permit;
         if (nodePermit.isHeld() || nodePermit.tryAcquire()) {
             permit.acquire(this::requestWindow);

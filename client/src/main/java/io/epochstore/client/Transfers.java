@@ -62,7 +62,7 @@ final class Transfers {
     }
 
     private Download createArrayDownload(BlobRange range, Consumer<GetResult> callback) {
-        ArraySink sink = new ArraySink(context.arrayReads, range);
+        ArraySink sink = new ArraySink(context, range);
         return new Download(context, range, sink, result -> callback.accept(sink.completeResult(result)));
     }
 }

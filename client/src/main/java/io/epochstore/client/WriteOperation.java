@@ -134,6 +134,8 @@ final class WriteOperation extends ClientOperation {
             StagedUpload upload = replica.findUpload();
             if (upload != null) {
                 recordUploadProgress(upload.getLastProgressNanos());
+            } else if (replica.isWaitingForBuffer()) {
+                replica.recordQueueProgress();
             }
         }
         long size = source.getSize();

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
@@ -29,6 +30,9 @@ abstract class WriteSequence {
     private boolean needsContent;
     private long uploadId;
     private @Nullable StagedUpload upload;
+
+    /** Set while a {@link Put} waits for its memory. */
+    private TransferQueue.@Nullable Permit awaitedPermit;
 
     WriteSequence(OperationContext context, Digest digest, BlobSource source) {
         this.context = context;
@@ -67,6 +71,49 @@ abstract class WriteSequence {
         } else {
             startUpload();
         }
+    }
+
+    /**
+     * Calls {@code callback}, now or later, once the client has the memory for one {@link Put}. It gets the action that releases the
+     * memory. A small blob, or one with {@code hasPriority}, goes before the other uploads.
+     */
+    final void reserveBuffer(boolean hasPriority, Consumer<Runnable> callback) {
+        if (!source.needsBuffers()) {
+            callback.accept(() -> {});
+            return;
+        }
+        TransferQueue.Permit permit = context.createUploadPermit(size);
+        awaitedPermit = permit;
+        Runnable start = () -> {
+            awaitedPermit = null;
+            callback.accept(permit::release);
+        };
+        if (hasPriority || size <= Limits.MAX_INLINE_BYTES) {
+            permit.acquire(Long.MIN_VALUE, start);
+        } else {
+            permit.acquire(start);
+        }
+    }
+
+    /** A successful {@link Put} is progress for the writes that wait for its memory. */
+    final void recordPutResponse(Response response) {
+        if (source.needsBuffers() && !(response instanceof Failure)) {
+            context.uploads.recordProgress();
+        }
+    }
+
+    final boolean isWaitingForBuffer() {
+        return awaitedPermit != null;
+    }
+
+    /** Ends the wait of {@link #reserveBuffer} without its callback. Returns false if there was none. */
+    final boolean cancelBufferWait() {
+        TransferQueue.Permit permit = awaitedPermit;
+        awaitedPermit = null;
+        if (permit != null) {
+            permit.release();
+        }
+        return permit != null;
     }
 
     final boolean isPutNext() {

@@ -10,14 +10,18 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +33,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -183,10 +189,8 @@ class EpochstoreClientTest {
     @ValueSource(booleans = {false, true})
     void failsPendingOperationsAfterAnUncaughtErrorAndServesLaterOnes(boolean isThrownOnWorker) {
         Digest digest = client.put(new byte[] {1}).digest();
-        serverLoop.execute(() ->
-                replicas.forEach(replica -> replica.override = request -> request instanceof BlobRequest.ReadInline
-                        ? new Response.Failure(ErrorCode.UNAVAILABLE, "busy")
-                        : null));
+        serverLoop.execute(
+                () -> replicas.forEach(replica -> replica.override = EpochstoreClientTest::refuseInlineRead));
         try (EpochstoreClient failingClient = EpochstoreClient.builder()
                 .seeds(endpoints)
                 .timeout(Duration.ofHours(1))
@@ -268,6 +272,69 @@ class EpochstoreClientTest {
         }
     }
 
+    @Test
+    void streamsThatBlockInNativeCodeDelayNoOtherTransfer() throws Exception {
+        Digest digest = client.put(new byte[] {1}).digest();
+        File fifo = directory.resolve("fifo").toFile();
+        assertThat(new ProcessBuilder("mkfifo", fifo.getPath()).start().waitFor())
+                .isZero();
+        int streamCount = Runtime.getRuntime().availableProcessors();
+        CountDownLatch writeStarts = new CountDownLatch(streamCount);
+        BlobOutput blockedOutput = (_, _) -> {
+            writeStarts.countDown();
+            new FileOutputStream(fifo).close();
+        };
+        List<CompletableFuture<Long>> blockedDownloads = IntStream.range(0, streamCount)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(
+                        () -> client.get(digest, blockedOutput), Thread.ofPlatform()::start))
+                .toList();
+        try {
+            assertThat(writeStarts.await(20, TimeUnit.SECONDS)).isTrue();
+
+            assertThat(client.getAsync(digest, new ByteArrayOutputStream())).succeedsWithin(Duration.ofSeconds(20));
+            assertThat(client.getAsync(digest, directory.resolve("output"))).succeedsWithin(Duration.ofSeconds(20));
+        } finally {
+            try (var _ = new RandomAccessFile(fifo, "rw")) {
+                blockedDownloads.forEach(download -> assertThat(download).succeedsWithin(Duration.ofSeconds(20)));
+            }
+        }
+    }
+
+    @Test
+    void closeLetsAsynchronousFileTransfersFinish() throws IOException {
+        Digest digest = client.put(new byte[] {1}).digest();
+        Path input = Files.writeString(directory.resolve("input"), "content");
+        Path output = directory.resolve("output");
+
+        List<CompletableFuture<?>> transfers = List.of(client.putAsync(input), client.getAsync(digest, output));
+        client.close(Duration.ofSeconds(30));
+
+        transfers.forEach(transfer -> assertThat(transfer).isCompleted());
+        assertThat(output).hasBinaryContent(new byte[] {1});
+        assertThat(client.putAsync(input)).isCompletedExceptionally();
+    }
+
+    @Test
+    void keepsItsMapAfterAnUncaughtExceptionAlthoughItsSeedIsGone() {
+        try (EpochstoreClient failingClient = EpochstoreClient.builder()
+                .seeds(List.of(endpoints.getFirst()))
+                .timeout(Duration.ofSeconds(20))
+                .build()) {
+            Digest digest = failingClient.put(new byte[] {1}).digest();
+            servers.getFirst().close();
+            serverLoop.execute(
+                    () -> replicas.forEach(replica -> replica.override = EpochstoreClientTest::refuseInlineRead));
+            CompletableFuture<byte[]> pending = failingClient.getAsync(digest);
+
+            failingClient.listLoops().getFirst().eventLoop().execute(() -> {
+                throw new IllegalStateException("scripted");
+            });
+
+            assertThatThrownBy(pending::join).hasMessageContaining("scripted");
+            assertThat(failingClient.getSize(digest)).isOne();
+        }
+    }
+
     /** The first file is longer than its reported size, and the second shorter. */
     @ParameterizedTest
     @ValueSource(strings = {"/proc/version", "/sys/devices/system/cpu/possible"})
@@ -275,6 +342,10 @@ class EpochstoreClientTest {
         assertThatThrownBy(() -> client.put(file))
                 .isInstanceOf(OperationFailedException.class)
                 .hasMessageStartingWith("DIGEST_MISMATCH");
+    }
+
+    private static Response refuseInlineRead(Request request) {
+        return request instanceof BlobRequest.ReadInline ? new Response.Failure(ErrorCode.UNAVAILABLE, "busy") : null;
     }
 
     private List<ScriptedReplica> startServers(

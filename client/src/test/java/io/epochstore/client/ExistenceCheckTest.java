@@ -61,6 +61,11 @@ class ExistenceCheckTest {
         assertThat(cluster.findMissing(List.of(digest)))
                 .isEqualTo(new ExistenceResult.Checked(List.of(digest), List.of(digest)));
 
+        // The check's write outlives it, and must not have only some of its requests refused.
+        cluster.waitUntilIdle();
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.listHolders(digest)).containsExactly(1, 2);
+
         cluster.replicas.forEach(replica -> replica.override = _ -> null);
         assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
         cluster.waitUntilIdle();

@@ -27,10 +27,20 @@ final class MapFetcher {
     /** The least time between requests while no newer map is known to exist. */
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A client that has waited this long for its first map asks several seeds at once. A TLS handshake takes less. */
+    private static final long SEED_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** It then asks all seeds in this many batches, which takes about 2 s. */
+    private static final int SEED_BATCH_COUNT = 5;
+
+    /** In a lasting outage or overload, the batches ask each seed once in this time. */
+    private static final double SEED_BUDGET_REFILL_SECONDS = 10;
+
     private final Router router;
     private final EventLoop loop;
     private final MapHistory history;
     private final RequestBudget pollBudget;
+    private final RequestBudget seedBudget;
 
     /** Starts at the first epoch, which every cluster has. */
     private long highestKnownEpoch = 1;
@@ -38,6 +48,7 @@ final class MapFetcher {
     private int pendingCount;
     private int unsuccessfulFetchCount;
     private long lastStartNanos;
+    private long pendingSinceNanos;
     private @Nullable Failure lastFailure;
 
     MapFetcher(Router router, EventLoop loop, MapHistory history, RequestBudget pollBudget) {
@@ -45,6 +56,8 @@ final class MapFetcher {
         this.loop = loop;
         this.history = history;
         this.pollBudget = pollBudget;
+        int seedCount = router.listSeeds().size();
+        seedBudget = new RequestBudget(loop, () -> 0, seedCount, seedCount / SEED_BUDGET_REFILL_SECONDS, 0);
     }
 
     boolean isBehind() {
@@ -66,6 +79,16 @@ final class MapFetcher {
 
     void refreshMap() {
         if (isRequestDue() && (isBehind() || pollBudget.tryAcquireToken())) {
+            askAnyNode();
+            if (history.findMap() == null && loop.readNanos() - pendingSinceNanos >= SEED_SILENCE_NANOS) {
+                askSeedBatch();
+            }
+        }
+    }
+
+    private void askSeedBatch() {
+        int batchSize = Math.ceilDiv(router.listSeeds().size(), SEED_BATCH_COUNT);
+        for (int count = 1; count < batchSize && seedBudget.tryAcquireToken(); count++) {
             askAnyNode();
         }
     }
@@ -89,8 +112,10 @@ final class MapFetcher {
     }
 
     private void sendRequest(Peer source) {
-        pendingCount++;
         lastStartNanos = loop.readNanos();
+        if (pendingCount++ == 0) {
+            pendingSinceNanos = lastStartNanos;
+        }
         source.sendRequest(Lane.INTERACTIVE, new GetMap(history.getEpoch(), 0), REQUEST_TIMEOUT_NANOS, response -> {
             pendingCount--;
             handleResponse(response);

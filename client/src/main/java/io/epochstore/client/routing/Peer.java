@@ -74,6 +74,7 @@ public final class Peer {
 
     private boolean isImpaired;
     private boolean isProbePending;
+    private boolean isLivenessPingPending;
     private long probeIntervalNanos;
     private long nextProbeNanos;
     private int operationsPerProbe;
@@ -187,6 +188,19 @@ public final class Peer {
         return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
     }
 
+    /** Returns the time since the node's last response of any kind, or a very long one if there was none. */
+    public long getSilenceNanos() {
+        return path.getSilenceNanos();
+    }
+
+    /** Gives a node that is only slow a request with which to end its {@link #getSilenceNanos silence}. */
+    public void sendLivenessPing(long timeoutNanos) {
+        if (!isLivenessPingPending) {
+            isLivenessPingPending = true;
+            sendRequest(Lane.INTERACTIVE, new Ping(), timeoutNanos, _ -> isLivenessPingPending = false);
+        }
+    }
+
     /** Called when a read of this node is overdue. Marks the node as impaired if it has answered nothing meanwhile. */
     public void checkSilence() {
         if (pendingReadCount > 0
@@ -234,7 +248,8 @@ public final class Peer {
         }
     }
 
-    private void markImpaired() {
+    /** Has reads avoid the node until it answers a probe promptly. */
+    public void markImpaired() {
         if (!isImpaired) {
             isImpaired = true;
             probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;

@@ -50,6 +50,7 @@ final class PeerPath {
     /** The time of the last answer on the present path, or of the first request after an idle time. */
     private long progressNanos;
 
+    private long lastResponseNanos;
     private long answerCount;
     private boolean hasPinged;
     private long pingNanos;
@@ -65,6 +66,11 @@ final class PeerPath {
         this.endpoint = endpoint;
         nextSearchNanos = loop.readNanos();
         nextDirectPingNanos = nextSearchNanos;
+        lastResponseNanos = nextSearchNanos - Long.MAX_VALUE / 2;
+    }
+
+    long getSilenceNanos() {
+        return loop.readNanos() - lastResponseNanos;
     }
 
     /** Returns whether requests go through a relay, and then tests the direct path if that is due. */
@@ -140,6 +146,9 @@ final class PeerPath {
     private void observeResponse(@Nullable Endpoint callRelay, Response response) {
         boolean isPresentPath = Objects.equals(callRelay, relay);
         ErrorCode code = response instanceof Failure failure ? failure.code() : null;
+        if (code != ErrorCode.UNREACHABLE && code != ErrorCode.TIMEOUT) {
+            lastResponseNanos = loop.readNanos();
+        }
         if (code == ErrorCode.UNREACHABLE) {
             if (isPresentPath) {
                 relay = null;

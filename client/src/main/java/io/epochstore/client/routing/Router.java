@@ -8,6 +8,8 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ public final class Router {
     /** Indexed by partition. Allocated and filled on demand, so an idle client does no work for each epoch. */
     private @Nullable Route[] routes = new Route[0];
 
+    /** The seeds in random order, since those of one rack or machine are often adjacent, and fail together. */
+    private final List<Peer> shuffledSeeds;
+
     private int nextSeedIndex;
     private long startedOperationCount;
     private volatile long fullUntilNanos;
@@ -68,7 +73,8 @@ public final class Router {
         this.seeds = seeds.stream()
                 .map(seed -> new Peer(this, loop, transport, Peer.SEED_ID, seed))
                 .toList();
-        nextSeedIndex = seeds.isEmpty() ? 0 : loop.getRandom().nextInt(seeds.size());
+        shuffledSeeds = new ArrayList<>(this.seeds);
+        Collections.shuffle(shuffledSeeds, loop.getRandom());
         fetcher = new MapFetcher(this, loop, history, createControlBudget());
     }
 
@@ -184,7 +190,7 @@ public final class Router {
             return null;
         }
         nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
-        return seeds.get(nextSeedIndex);
+        return shuffledSeeds.get(nextSeedIndex);
     }
 
     void handleMapChange() {
