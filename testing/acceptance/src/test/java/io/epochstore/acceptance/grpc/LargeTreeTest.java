@@ -27,7 +27,7 @@ class LargeTreeTest {
         var client = new CacheClient(fixture, "node-1");
         SizedDigest fileDigest = client.saveBlob(createContent(200));
         Directory.Builder root = Directory.newBuilder();
-        for (int index = 0; index < 130_000; index++) {
+        for (int index = 0; index < 200_000; index++) {
             root.addFiles(FileNode.newBuilder().setName("%09d".formatted(index)).setDigest(fileDigest));
         }
         SizedDigest treeDigest =
