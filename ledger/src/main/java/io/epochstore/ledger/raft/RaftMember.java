@@ -80,6 +80,8 @@ public final class RaftMember implements Closeable {
     private final SupersessionCheck supersession;
     private final Proposer proposer;
     private final ReplicatedLog log;
+    private final MapChecksums mapChecksums = new MapChecksums();
+    private final PublicationGate publicationGate;
     private final Admission admission;
     private final FreshReads freshReads;
     private final MembershipChanger changer;
@@ -120,6 +122,11 @@ public final class RaftMember implements Closeable {
         supersession = new SupersessionCheck(replica, witnesses, directory.readMarkedNodeCount());
         proposer = new Proposer(replica, gate, checksums, witnesses.getNodeReports(), supersession);
         log = new ReplicatedLog(coordinatorLoop, replica, proposer);
+        publicationGate = new PublicationGate(
+                replica,
+                client,
+                mapChecksums,
+                (applied, transition) -> log.deliverEntry(host.getLogListener(), applied, transition));
         admission = new Admission(replica, log, gate, client, witnesses, seeds, supersession);
         freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
@@ -130,12 +137,14 @@ public final class RaftMember implements Closeable {
     /** Loads the snapshot and the log. Called before the Raft port opens. */
     public void loadLog() throws IOException {
         replica.start();
+        publicationGate.markLogLoaded();
     }
 
     /** Begins the admission. Called once the Raft port serves {@link #createCallHandler}. */
     public void start() {
         startTask(this::superviseRatis);
         startTask(supervisor::measureRoundTrips);
+        startTask(publicationGate::deliverEntries);
         startTask(proposer::publishChecksums);
         startTask(() -> {
             admission.admitMember();
@@ -283,7 +292,7 @@ public final class RaftMember implements Closeable {
 
     private void acceptApplied(AppliedState applied, @Nullable Transition transition) {
         checksums.recordState(applied.entry().index(), applied.state());
-        log.deliverEntry(host.getLogListener(), applied, transition);
+        publicationGate.acceptApplied(applied, transition);
         rpc.announceCommit();
         freshReads.abandonBarrierBefore(applied.entry().term());
     }
@@ -308,6 +317,7 @@ public final class RaftMember implements Closeable {
             case MemberRequest.GetChecksum(long index) ->
                 Objects.requireNonNullElse(
                         checksums.computeChecksum(index), new MemberReply.Failure("no checksum of index=" + index));
+            case MemberRequest.GetMapChecksum(long epoch) -> mapChecksums.awaitChecksum(epoch);
             case MemberRequest.ReportDivergence(String raftId, String description) -> {
                 if (raftId.equals(replica.getSelf().raftId())) {
                     host.terminate(divergenceMarker.recordDivergence(description));

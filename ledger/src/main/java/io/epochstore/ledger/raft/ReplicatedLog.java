@@ -6,7 +6,6 @@ import io.epochstore.ledger.log.LogListener;
 import io.epochstore.ledger.log.LogStatus;
 import io.epochstore.ledger.log.SubmitResult;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
-import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.Voter;
@@ -14,6 +13,9 @@ import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.Transition;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,9 +30,12 @@ import org.slf4j.LoggerFactory;
 final class ReplicatedLog implements LedgerLog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
 
+    private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(8);
+
     private final EventLoop loop;
     private final RatisReplica replica;
     private final Proposer proposer;
+    private final NavigableMap<Long, CompletableFuture<EntryId>> deliveriesByIndex = new TreeMap<>();
 
     /** Written on the loop, under this object's monitor. */
     private volatile EntryId deliveredEntry = EntryId.NONE;
@@ -52,8 +57,9 @@ final class ReplicatedLog implements LedgerLog {
             return;
         }
         CompletableFuture<Outcome> outcome = command instanceof Command.Barrier
-                ? proposer.commitBarrier().thenApply(_ -> Outcome.APPLIED)
-                : proposer.proposeCommand(command).thenApply(RatisStateMachine.CommandResult::outcome);
+                ? proposer.commitBarrier().thenCompose(entry -> completeAfterDelivery(entry, Outcome.APPLIED))
+                : proposer.proposeCommand(command)
+                        .thenCompose(result -> completeAfterDelivery(result.entry(), result.outcome()));
         outcome.<SubmitResult>thenApply(SubmitResult.Committed::new)
                 .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException
                         ? new SubmitResult.NotLeader()
@@ -108,6 +114,10 @@ final class ReplicatedLog implements LedgerLog {
             synchronized (this) {
                 deliveredEntry = applied.entry();
                 notifyAll();
+                while (!deliveriesByIndex.isEmpty()
+                        && deliveriesByIndex.firstKey() <= applied.entry().index()) {
+                    deliveriesByIndex.pollFirstEntry().getValue().complete(applied.entry());
+                }
             }
         });
     }
@@ -122,6 +132,16 @@ final class ReplicatedLog implements LedgerLog {
             TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
         }
         return true;
+    }
+
+    /** The coordinator expects a command's transition before its outcome, and the {@link PublicationGate} delays the former. */
+    private synchronized CompletableFuture<Outcome> completeAfterDelivery(EntryId entry, Outcome outcome) {
+        return deliveredEntry.index() >= entry.index()
+                ? CompletableFuture.completedFuture(outcome)
+                : deliveriesByIndex
+                        .computeIfAbsent(entry.index(), _ -> new CompletableFuture<>())
+                        .thenApply(_ -> outcome)
+                        .orTimeout(DELIVERY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private boolean isLeader() {

@@ -4,15 +4,20 @@ import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.ledger.raft.RaftMember;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
+import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -38,7 +43,7 @@ class MemberDivergenceTest {
             int diverged = isLeader ? leader : leader % 3 + 1;
             int intact = diverged % 3 + 1;
 
-            changeStateLocally(ledger, diverged);
+            changeStateLocally(ledger, diverged, map -> map);
 
             assertThat(ledger.awaitFailure(diverged))
                     .contains("has diverged", "a majority of the members has checksum=");
@@ -64,12 +69,45 @@ class MemberDivergenceTest {
             int absent = follower % 3 + 1;
             ledger.stopMembers(absent);
 
-            changeStateLocally(ledger, leader);
+            changeStateLocally(ledger, leader, map -> map);
 
             assertThat(ledger.awaitFailure(follower)).contains("no majority agrees");
             ledger.startMembers(follower, absent);
             assertThat(ledger.awaitFailure(leader)).contains("has diverged");
             ledger.setScrubRate(follower, 1);
+        }
+    }
+
+    /** The members compare no states here, which extends the time before the diverged one is stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishesNoMapThatDiffersFromThatOfAMajority(boolean isLeader) throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = pinLeader(ledger);
+            int diverged = isLeader ? leader : leader % 3 + 1;
+            for (int member = 1; member <= 3; member++) {
+                Object stateMachine = readField(readField(getMember(ledger, member), "replica"), "stateMachine");
+                getField(stateMachine, "verifier").set(stateMachine, (RatisStateMachine.ChecksumVerifier) (_, _) -> {});
+            }
+            changeStateLocally(
+                    ledger,
+                    diverged,
+                    map -> new ClusterMap(
+                            map.clusterId(),
+                            map.epoch(),
+                            map.partitionBits(),
+                            map.settings().withValue("repair_delay", "77m"),
+                            map.nodes(),
+                            map.assignments(),
+                            map.lostDigests()));
+
+            Command change = new Command.ChangeSettings(0, new TreeMap<>(Map.of("scrub_rate", "1B")), "alice", "");
+            waitUntil(() -> {
+                getMember(ledger, leader).getLog().submitCommand(change, _ -> {});
+                assertThat(readSettings(ledger, diverged % 3 + 1)).contains("1B");
+            });
+
+            assertThat(readSettings(ledger, diverged)).contains("repair_delay").doesNotContain("77m");
         }
     }
 
@@ -89,6 +127,12 @@ class MemberDivergenceTest {
 
             waitUntil(() -> assertThat(isLagging.getAsBoolean()).isFalse());
         }
+    }
+
+    private static String readSettings(TestLedger ledger, int member) {
+        return ledger.sendRequest(member, "GET", "/v1/settings", "")
+                .requireStatus(200)
+                .toString();
     }
 
     /** Returns the leader, and keeps the other members from starting elections until they restart. */
@@ -114,7 +158,8 @@ class MemberDivergenceTest {
     }
 
     /** Changes the state during a command that has no effect on the others, as a build with other rules would. */
-    private static void changeStateLocally(TestLedger ledger, int member) throws ReflectiveOperationException {
+    private static void changeStateLocally(TestLedger ledger, int member, UnaryOperator<ClusterMap> mapChange)
+            throws ReflectiveOperationException {
         RaftMember raftMember = getMember(ledger, member);
         Object stateMachine = readField(readField(raftMember, "replica"), "stateMachine");
         Field appliedField = getField(stateMachine, "applied");
@@ -124,7 +169,8 @@ class MemberDivergenceTest {
             try {
                 getField(stateMachine, "verifier").set(stateMachine, verifier);
                 AppliedState applied = (AppliedState) appliedField.get(stateMachine);
-                appliedField.set(stateMachine, new AppliedState(applied.entry(), addMovedByte(applied.state())));
+                appliedField.set(
+                        stateMachine, new AppliedState(applied.entry(), addMovedByte(applied.state(), mapChange)));
             } catch (ReflectiveOperationException e) {
                 throw new IOException(e);
             }
@@ -136,9 +182,9 @@ class MemberDivergenceTest {
         });
     }
 
-    private static LedgerState addMovedByte(LedgerState state) {
+    private static LedgerState addMovedByte(LedgerState state, UnaryOperator<ClusterMap> mapChange) {
         return new LedgerState(
-                state.map(),
+                mapChange.apply(state.map()),
                 state.nodeRecords(),
                 state.partitionRecords(),
                 state.operations(),

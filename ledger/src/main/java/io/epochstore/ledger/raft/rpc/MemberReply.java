@@ -1,6 +1,7 @@
 package io.epochstore.ledger.raft.rpc;
 
 import io.epochstore.core.codec.NestedCodec;
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import java.util.List;
 import java.util.UUID;
@@ -10,6 +11,7 @@ public sealed interface MemberReply
         permits MemberStatus,
                 HistoryChunk,
                 MemberReply.ChunkNumbers,
+                MemberReply.MapChecksum,
                 LogSummary,
                 StateChecksum,
                 MemberReply.RatisResult,
@@ -34,4 +36,9 @@ public sealed interface MemberReply
 
     @Tag(6)
     record ChunkNumbers(List<Long> numbers) implements MemberReply {}
+
+    /** The checksum of one epoch's map, and whether this member has found it on a majority. */
+    @Tag(10)
+    @Since(3)
+    record MapChecksum(long value, boolean isConfirmed) implements MemberReply {}
 }

@@ -60,4 +60,9 @@ public sealed interface MemberRequest {
     @Tag(11)
     @Since(2)
     record AnnounceVersion(MemberAddress address, ProcessVersion version) implements MemberRequest {}
+
+    /** Answered by {@link MemberReply.MapChecksum}. A member that has yet to apply {@code epoch} waits briefly for it. */
+    @Tag(12)
+    @Since(3)
+    record GetMapChecksum(long epoch) implements MemberRequest {}
 }
