@@ -26,6 +26,7 @@ import io.epochstore.node.membership.ControlHandler;
 import io.epochstore.node.membership.HeartbeatSender;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LedgerDirectory;
+import io.epochstore.node.membership.LedgerLocator;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.MapAnnouncer;
@@ -148,6 +149,7 @@ public final class StorageNode implements RequestHandler {
         majorityCheck.refresh();
         lease.start();
         mapAnnouncer.start();
+        new LedgerLocator(context, directory, majorityCheck).start();
         existenceHandler.start();
         uploadPacer.start();
         uploads.start();
@@ -198,6 +200,8 @@ public final class StorageNode implements RequestHandler {
             case Request.PingPeer ping -> controlHandler.pingPeer(ping.nodeId(), responder);
             case Request.GetInventory _ ->
                 responder.accept(controlHandler.createInventory(config.version(), lease.hasLease()));
+            case Request.GetLedgerAddresses _ ->
+                responder.accept(new Response.LedgerAddresses(directory.listMembers()));
             case Request.RaiseMark raise -> controlHandler.raiseMark(raise.mark(), responder);
             case Request.AnnounceMap(long epoch, Endpoint source) -> {
                 mapWatcher.observeEpoch(epoch, source);

@@ -49,10 +49,17 @@ public final class ScriptedLedger {
     boolean isStarting;
 
     private final MapHistory history = new MapHistory();
+    private LedgerMembership membership;
 
     ScriptedLedger(Scheduler scheduler, SimulatedNetwork network) {
         history.adoptSnapshot(new ClusterMap(CLUSTER_ID, 1, 1, Settings.DEFAULTS, List.of(), List.of(), List.of()));
-        for (Endpoint member : MEMBERS) {
+        setMembers(MEMBERS, scheduler, network);
+    }
+
+    /** Starts {@code members}, and makes them the voters. Former members keep answering. */
+    void setMembers(List<Endpoint> members, Scheduler scheduler, SimulatedNetwork network) {
+        membership = new LedgerMembership(membership == null ? 1 : membership.version() + 1, members, List.of());
+        for (Endpoint member : members) {
             network.attach(member, scheduler.createLoop())
                     .setRequestHandler((request, responder) -> responder.accept(answer(member, request)));
         }
@@ -91,7 +98,7 @@ public final class ScriptedLedger {
             case ProbeMajority probe ->
                 new Response.ProbeAck(
                         member.name(),
-                        new LedgerMembership(1, MEMBERS, List.of()),
+                        membership,
                         isStarting ? 0 : getEpoch(),
                         getEpoch(),
                         getEpoch() + unappliedEntryCount,
@@ -100,7 +107,7 @@ public final class ScriptedLedger {
                         null);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
-                yield new Response.HeartbeatAck(getEpoch(), isLeader, 1, 1 << 30);
+                yield new Response.HeartbeatAck(getEpoch(), isLeader, membership.version(), 1 << 30);
             }
             case Register register when isLeader -> registerNode(register);
             default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");

@@ -26,6 +26,7 @@ public enum RequestClass {
         CONTROL.assignTypes(
                 Request.GetMap.class,
                 Request.AnnounceMap.class,
+                Request.GetLedgerAddresses.class,
                 Request.Ping.class,
                 Request.PingPeer.class,
                 Request.PaddedPing.class,

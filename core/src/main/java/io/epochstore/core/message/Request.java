@@ -20,6 +20,7 @@ public sealed interface Request
                 Request.GetInventory,
                 Request.RaiseMark,
                 Request.AnnounceMap,
+                Request.GetLedgerAddresses,
                 Request.PingPeer,
                 Request.PaddedPing {
     Codec<Request> CODEC = Codecs.derive(Request.class);
@@ -53,6 +54,11 @@ public sealed interface Request
     /** Tells a storage node that {@code source} has the map of {@code epoch}. Answered by {@link Response.Done}. */
     @Tag(6)
     record AnnounceMap(long epoch, Endpoint source) implements Request {}
+
+    /** Asks a storage node for the members that it knows. Answered by {@link Response.LedgerAddresses}. */
+    @Tag(45)
+    @Since(3)
+    record GetLedgerAddresses() implements Request {}
 
     /** Asks a storage node to send a {@link PaddedPing} to a peer's RPC port. Answered by {@link Response.PeerPinged}. */
     @Tag(7)

@@ -8,6 +8,7 @@ import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.NestedValue;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
 import java.util.UUID;
@@ -62,6 +63,11 @@ public sealed interface Response {
             @Since(3) @Nullable ProcessVersion version,
             @Since(3) boolean hasEpochLease)
             implements Response {}
+
+    /** The RPC addresses of the ledger's members. Only a hint, since a storage node sends it. */
+    @Tag(45)
+    @Since(3)
+    record LedgerAddresses(List<Endpoint> members) implements Response {}
 
     /** The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of. */
     @Tag(7)

@@ -153,8 +153,12 @@ public final class Caller {
             case BlobRequest.Write _, BlobRequest.Forward _ -> Role.WRITE;
             case BlobRequest.Relay relay -> getRequiredRole(relay.getRequest());
             case LedgerRequest.GetMemberView _ -> Role.MEMBER;
-            case SyncRequest _, LedgerRequest _, EntryRequest _, Request.PaddedPing _, Request.AnnounceMap _ ->
-                Role.PEER;
+            case SyncRequest _,
+                    LedgerRequest _,
+                    EntryRequest _,
+                    Request.PaddedPing _,
+                    Request.AnnounceMap _,
+                    Request.GetLedgerAddresses _ -> Role.PEER;
             case Request.MemberCall _, Request.GetInventory _, Request.RaiseMark _, Request.PingPeer _ -> Role.MEMBER;
         };
     }

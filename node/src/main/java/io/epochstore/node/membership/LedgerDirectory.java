@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerDirectory {
     static final LedgerMembership UNKNOWN_MEMBERSHIP = new LedgerMembership(0, List.of(), List.of());
 
+    private static final int MAX_HINT_COUNT = 16;
+
     private final List<Endpoint> seeds;
     private LedgerMembership membership = UNKNOWN_MEMBERSHIP;
     private List<Endpoint> members;
+    private List<Endpoint> hints = List.of();
 
     public LedgerDirectory(List<Endpoint> seeds) {
         if (seeds.isEmpty()) {
@@ -51,5 +54,17 @@ public final class LedgerDirectory {
                         .noneMatch(member ->
                                 member.port() == seed.port() && member.host().equals(seed.host())));
         return Stream.concat(members.stream(), otherSeeds).toList();
+    }
+
+    /** Sets the members that a peer has named. They are only probed, and count once a member's own answer names them. */
+    void setHints(List<Endpoint> newHints) {
+        hints = newHints.stream().limit(MAX_HINT_COUNT).toList();
+    }
+
+    /** Returns every address at which a member may answer a probe. */
+    List<Endpoint> listCandidates() {
+        return Stream.concat(listMembersAndSeeds().stream(), hints.stream())
+                .distinct()
+                .toList();
     }
 }

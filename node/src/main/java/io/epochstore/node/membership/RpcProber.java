@@ -68,7 +68,7 @@ final class RpcProber {
             return;
         }
         boolean shouldProbeAll = isMajorityUnreachable.getAsBoolean();
-        List<Endpoint> endpoints = shouldProbeAll ? directory.listMembersAndSeeds() : directory.listMembers();
+        List<Endpoint> endpoints = shouldProbeAll ? directory.listCandidates() : directory.listMembers();
         long sequence = 0;
         nextMemberIndex++;
         for (int offset = 0; offset < endpoints.size(); offset++) {
