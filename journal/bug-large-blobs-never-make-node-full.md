@@ -6,12 +6,12 @@
 
 **Cause.** Only the refusal of a blob of up to 1 MiB made the store report no free space.
 
-**Fix.** A larger refusal counts if under 10% is free, or if sync cannot store a blob that a peer holds. A smaller write that still fits
-does not end that.
+**Fix.** The refusal of a blob of up to 10% of the usable space counts too, until such a blob fits. A smaller write that still fits does not
+end that.
 
-**Other options.** Counting every refusal was rejected: one oversized upload would make all nodes full.
+**Other options.** Counting every blob that sync could not store caused [another bug](bug-one-large-blob-makes-all-nodes-full.md).
 
-**Cost.** Up to 10% of a disk, or the size of one blob, stays unused. A blob that all three replicas refuse with over 10% free still gets
-507. No format changes, and it needs no `upgrade commit 3`.
+**Cost.** The size of one blob can stay unused. A blob above 10% of the disk, which takes a disk under 640 GiB, still gets no substitute. No
+format changes, and it needs no `upgrade commit 3`.
 
 **Test.** `FullStoreTest`.

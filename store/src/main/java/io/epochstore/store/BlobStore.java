@@ -99,12 +99,6 @@ public interface BlobStore {
     Upload beginUpload(Digest digest, long size);
 
     /**
-     * Records that the store had no space for a blob of {@code size} bytes that its peers hold. It reports no free space until such a
-     * blob fits or a partition is released.
-     */
-    void requireSpace(long size);
-
-    /**
      * Runs {@code callback} once every append and commit that was ordered before this call has completed: it is durable and
      * indexed, or it has failed. Costs no disk access if there is none.
      */

@@ -299,11 +299,6 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public void requireSpace(long size) {
-        context.space().requireBytes(RecordFormat.countDiskBytes(size));
-    }
-
-    @Override
     public void awaitWrites(Runnable callback) {
         duplicateFilter.awaitWrites(callback);
     }
@@ -338,7 +333,6 @@ public final class SegmentStore implements BlobStore {
         PartitionLog log = index.releasePartition(partition);
         if (log != null) {
             reclaimer.addReleasedLog(log);
-            context.space().recordRelease();
             saveCheckpoint();
         }
     }

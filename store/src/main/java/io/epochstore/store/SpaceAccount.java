@@ -9,8 +9,8 @@ final class SpaceAccount {
     /** From this fraction of its limit on, the index bounds the free space, so that the ledger sees the node fill up. */
     private static final double INDEX_THRESHOLD_FRACTION = 0.85;
 
-    /** With more than this fraction free, the refusal of a large blob says more about the blob than about the disk. */
-    private static final double NEARLY_FULL_FRACTION = 0.1;
+    /** The refusal of a blob above this fraction of the disk says more about the blob than about the disk. */
+    private static final double MAX_REQUIRED_FRACTION = 0.1;
 
     private final StoreOptions options;
     private long allocatedBytes;
@@ -61,20 +61,10 @@ final class SpaceAccount {
         }
         if (byteCount <= RecordFormat.countDiskBytes(Limits.CHUNK_BYTES)) {
             availableBytesAtRefusal = availableBytes;
-        } else {
-            requireBytes(Math.min(byteCount, getNearlyFullBytes()));
+        } else if ((double) byteCount <= MAX_REQUIRED_FRACTION * (double) getLimitBytes()) {
+            requiredBytes = Math.max(requiredBytes, byteCount);
         }
         return false;
-    }
-
-    /** Makes the store full until {@code byteCount} is available. */
-    void requireBytes(long byteCount) {
-        requiredBytes = Math.max(requiredBytes, byteCount);
-    }
-
-    /** The blob that did not fit may belong to the released partition. If not, sync requires its space again. */
-    void recordRelease() {
-        requiredBytes = Math.min(requiredBytes, getNearlyFullBytes());
     }
 
     void cancelReservation(long byteCount) {
@@ -107,10 +97,6 @@ final class SpaceAccount {
 
     private long getAvailableBytes() {
         return Math.max(0, getLimitBytes() - getAllocatedAndReservedBytes());
-    }
-
-    private long getNearlyFullBytes() {
-        return (long) (NEARLY_FULL_FRACTION * (double) getLimitBytes());
     }
 
     private long getLimitBytes() {

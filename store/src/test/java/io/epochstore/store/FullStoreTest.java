@@ -30,17 +30,13 @@ final class FullStoreTest {
         assertThat(fixture.store.getFreeBytes()).isGreaterThan(2 * MIB);
     }
 
-    @Test
-    void oversizedBlobMakesTheStoreFullOnlyIfSyncRequiresIt() {
-        TestBlob blob = fixture.storeBlob(100);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void oversizedBlobDoesNotMakeTheStoreFull(int storedCount) {
+        fixture.storeBlobs(storedCount, 2 * MIB);
 
         assertThat(writeNewBlob(33 * MIB)).isEqualTo(WriteResult.NO_SPACE);
-        assertThat(fixture.store.getFreeBytes()).isPositive();
 
-        fixture.store.requireSpace(33 * MIB);
-        assertThat(fixture.store.getFreeBytes()).isZero();
-
-        fixture.store.releasePartition(blob.getPartition());
         assertThat(fixture.store.getFreeBytes()).isPositive();
     }
 

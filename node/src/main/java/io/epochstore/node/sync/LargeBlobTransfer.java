@@ -89,8 +89,6 @@ final class LargeBlobTransfer {
             }
             if (result == WriteResult.DIGEST_MISMATCH) {
                 route.reportDamage(entry.digest());
-            } else if (result == WriteResult.NO_SPACE) {
-                route.context().store().requireSpace(entry.size());
             }
             callback.accept(result);
         }

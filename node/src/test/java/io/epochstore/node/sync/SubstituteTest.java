@@ -3,12 +3,31 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
+import io.epochstore.store.BlobStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a substitute without a backfill fetches. */
 class SubstituteTest extends SyncTestBase {
+    @Test
+    void blobThatExceedsItsDiskDoesNotMakeItFull() {
+        disks.get(3).setCapacityBytes(Limits.CHUNK_BYTES);
+        runSeconds(2);
+        replaceNode0WithNode3(List.of(3));
+        byte[] content = new byte[2 * Limits.CHUNK_BYTES];
+        Digest digest = Digest.compute(content);
+        BlobStore.Upload upload = stores.get(1).beginUpload(digest, content.length);
+        upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> {});
+        upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> upload.commit(_ -> {}));
+
+        waitUntil(() -> getHeartbeat(3).laggingPartitions().contains(digest.getPartition(1)));
+
+        assertThat(stores.get(3).getStatus().freeBytes()).isPositive();
+    }
+
     @Test
     void fetchesMissedWritesButNoOlderBlobsAfterItsSourcesRestart() throws IOException {
         saveBlob();
