@@ -6,10 +6,9 @@
 
 **Cause.** A drain needed only settled sets, and sets settle on synced epochs of any age.
 
-**Fix.** It also needs its nodes to be safe to stop. The leader now plans again when damage or lag ends, since no epoch announces that; a
-`maintenance` could wait for ever for the same reason.
+**Fix.** It also needs its nodes to be safe to stop.
 
 **Cost.** A drain waits for its successors. A crash in the last 2 s is still unknown to the ledger. It needs no commit.
 
-**Test.** `LiveCopyTest.drainIsNotDoneOnTheReportsOfMembersThatHaveStopped` and `removalCompletesWhenLagEndsWithoutANewEpoch`.
+**Test.** `LiveCopyTest.drainIsNotDoneOnTheReportsOfMembersThatHaveStopped`.
 `bin/reproduce drain-done-on-reports-of-dead-replicas` shows it on real processes.

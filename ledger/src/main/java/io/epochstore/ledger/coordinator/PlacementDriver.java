@@ -14,7 +14,6 @@ import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.status.OperationProgress;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -36,7 +35,6 @@ final class PlacementDriver {
     private final LossFence lossFence;
     private boolean isWaitingForGate;
     private BitSet evidence = new BitSet();
-    private List<Object> copyReports = List.of();
 
     PlacementDriver(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
@@ -52,26 +50,19 @@ final class PlacementDriver {
 
     /** Plans again if a node has fallen silent or returned, or if a heartbeat may have opened a gate or completed a removal. */
     void checkEvidence(NavigableMap<Integer, NodeObservation> observations) {
-        boolean awaitsVerification = ledger.getMap().nodes().stream().anyMatch(ledger.getMap()::awaitsVerification);
         BitSet newEvidence = new BitSet();
-        List<Object> newCopyReports = new ArrayList<>();
         observations.forEach((nodeId, observed) -> {
-            newCopyReports.add(observed.contents().damagedPartitions());
-            newCopyReports.add(observed.contents().laggingPartitions());
-            newCopyReports.add(observed.contents().unverifiedPartitions());
-            newCopyReports.add(awaitsVerification ? observed.adoptedEpoch() : 0);
-            newEvidence.set(3 * nodeId, observed.isResponsive());
-            newEvidence.set(3 * nodeId + 1, observed.isSilent());
+            newEvidence.set(4 * nodeId, observed.isResponsive());
+            newEvidence.set(4 * nodeId + 1, observed.isSilent());
             newEvidence.set(
-                    3 * nodeId + 2, ledger.getMap().getNode(nodeId).isRetiring() && observed.hasConfirmedHoldings(0));
+                    4 * nodeId + 2, ledger.getMap().getNode(nodeId).isRetiring() && observed.hasConfirmedHoldings(0));
+            newEvidence.set(
+                    4 * nodeId + 3, observed.contents().unverifiedPartitions().isEmpty());
         });
-        boolean mayCompleteRemoval = !newCopyReports.equals(copyReports)
-                && !ledger.getState().listActiveOperations().isEmpty();
-        if (isWaitingForGate || mayCompleteRemoval || !newEvidence.equals(evidence)) {
+        if (isWaitingForGate || !newEvidence.equals(evidence)) {
             requestPlan();
         }
         evidence = newEvidence;
-        copyReports = newCopyReports;
     }
 
     private boolean startPlan(Runnable onFinished) {

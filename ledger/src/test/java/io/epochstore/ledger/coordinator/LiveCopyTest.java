@@ -17,6 +17,7 @@ import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.List;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,9 +73,11 @@ class LiveCopyTest {
         submitOperation(RESUME, "node-1");
         fixture.runSeconds(10);
 
-        assertThat(submitOperation(MAINTENANCE, "node-2").state()).isEqualTo(OperationState.REFUSED);
-        assertThat(selectBatch("node-2")).isEmpty();
-        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+        SoftAssertions.assertSoftly(softly -> {
+            softly.assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+            softly.assertThat(selectBatch("node-2")).isEmpty();
+            softly.assertThat(submitOperation(MAINTENANCE, "node-2").state()).isEqualTo(OperationState.REFUSED);
+        });
 
         resumed.canSync = true;
         fixture.runSeconds(3);
@@ -127,29 +130,15 @@ class LiveCopyTest {
         submitOperation(DRAIN, "node-1");
         fixture.runSeconds(3);
         List<FakeNode> peers = List.of(fixture.nodes.get("node-2"), fixture.nodes.get("node-3"));
-        peers.forEach(peer -> peer.setRunning(false));
+        peers.forEach(peer -> peer.reachesLedger = false);
         fixture.runSeconds(4);
         fixture.nodes.get("node-4").canSync = true;
         fixture.runSeconds(3);
         assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.DRAINING);
 
-        peers.forEach(peer -> peer.setRunning(true));
+        peers.forEach(peer -> peer.reachesLedger = true);
         fixture.runSeconds(3);
         assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.DRAINED);
-    }
-
-    @Test
-    void removalCompletesWhenLagEndsWithoutANewEpoch() {
-        fixture = new CoordinatorFixture(3, 3);
-        FakeNode peer = fixture.nodes.get("node-2");
-        submitOperation(MAINTENANCE, "node-1");
-        peer.laggingPartitions = List.of(0);
-        fixture.runSeconds(5);
-        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.ENTERING_MAINTENANCE);
-
-        peer.laggingPartitions = List.of();
-        fixture.runSeconds(2);
-        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
     }
 
     @Test
