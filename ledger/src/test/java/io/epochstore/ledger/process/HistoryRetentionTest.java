@@ -42,11 +42,12 @@ class HistoryRetentionTest {
                 ledger.waitUntilReady(member);
             }
 
-            assertThat(ledger.sendChange(4, "POST", "/v1/ledger/members", replacement)
+            // Each attempt is a new request, since one whose wait an election has interrupted keeps an unknown outcome.
+            waitUntil(() -> assertThat(ledger.sendRequest(4, "POST", "/v1/ledger/members", replacement)
                             .requireStatus(409)
                             .get("message")
                             .asString())
-                    .contains("copied the whole history");
+                    .contains("copied the whole history"));
 
             // Neither a restart nor a read of the history prompts this copy.
             for (int member = 4; member <= 6; member++) {
