@@ -9,7 +9,8 @@
 **Fix.** `DownloadWaiter` fails a download once none of its thread has made progress for the timeout plus 1 s. The extra second lets the next ones try
 if only the running ones' blobs are unavailable.
 
-**Cost.** Waiting downloads also fail if the outputs of all running ones block for that long. The downloads that get the freed slots fail after a
-second timeout.
+**Cost.** Waiting downloads also fail if the outputs of all running ones block for that long.
+
+**Failed attempt.** At first the downloads that got the freed slots had a new timeout, and failed after 10.6 s. They now keep the deadline of their wait.
 
 **Test.** `ClientLimitsTest.waitingDownloadsFailOnceNoDownloadMakesProgress`, and `bin/reproduce queued-downloads-have-no-deadline`.

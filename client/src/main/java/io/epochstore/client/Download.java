@@ -106,9 +106,13 @@ final class Download {
     }
 
     private void awaitCapacity(ClusterSource source) {
+        long waitStartNanos = context.loop.readNanos();
         Consumer<@Nullable Failed> start = error -> {
             if (error == null) {
-                startAttempt(source, addCache(source));
+                ChunkPipeline pipeline = startAttempt(source, addCache(source));
+                if (needsPermit) {
+                    DownloadWaiter.keepDeadline(context, waitStartNanos, pipeline);
+                }
             } else {
                 finish(error);
             }
@@ -134,7 +138,7 @@ final class Download {
     }
 
     /** Reads from {@code source}, which is {@code replicas} or a cache in front of them. */
-    private void startAttempt(ClusterSource replicas, BlobSource source) {
+    private ChunkPipeline startAttempt(ClusterSource replicas, BlobSource source) {
         DownloadVerifier verifier = isHashed() ? sink.createVerifier(context.loop, range.digest()) : null;
         ChunkSink target = this::writeChunk;
         if (verifier != null) {
@@ -142,15 +146,17 @@ final class Download {
                     writeHashedChunk(verifier, content, written);
         }
         ChunkBudget attemptBudget = source instanceof RemoteCacheSource caches ? caches.limitBudget(budget) : budget;
-        new ChunkPipeline(context, source, verifier == null ? null : verifier::addChunk, target, attemptBudget, 1)
-                .start(range.offset(), range.offset() + range.getLength(size), error -> {
-                    if (hasDigestMismatch && source instanceof RemoteCacheSource caches) {
-                        caches.reportDamage();
-                    }
-                    if (!hasDigestMismatch || !tryOtherReplica(replicas)) {
-                        finish(error);
-                    }
-                });
+        var pipeline = new ChunkPipeline(
+                context, source, verifier == null ? null : verifier::addChunk, target, attemptBudget, 1);
+        pipeline.start(range.offset(), range.offset() + range.getLength(size), error -> {
+            if (hasDigestMismatch && source instanceof RemoteCacheSource caches) {
+                caches.reportDamage();
+            }
+            if (!hasDigestMismatch || !tryOtherReplica(replicas)) {
+                finish(error);
+            }
+        });
+        return pipeline;
     }
 
     private void writeHashedChunk(DownloadVerifier verifier, Payload content, Consumer<@Nullable Failed> written) {

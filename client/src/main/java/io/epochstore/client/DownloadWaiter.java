@@ -39,11 +39,32 @@ final class DownloadWaiter {
         });
     }
 
-    /** Waits one interval longer than the holders, whose failure may concern only their own blobs. */
-    private void checkDeadline() {
+    /** A download that gets its permit during a stall keeps the deadline of its wait, until some download makes progress. */
+    static void keepDeadline(OperationContext context, long waitStartNanos, ChunkPipeline pipeline) {
+        long stallNanos = getStallNanos(context, waitStartNanos);
+        if (stallNanos < ClientOperation.WAIT_CHECK_INTERVAL_NANOS) {
+            return;
+        }
+        long lastProgressNanos = context.downloads.getLastProgressNanos();
+        context.loop.schedule(Math.max(0, getMaxStallNanos(context) - stallNanos), () -> {
+            if (context.downloads.getLastProgressNanos() == lastProgressNanos) {
+                pipeline.end(STALLED);
+            }
+        });
+    }
+
+    private static long getStallNanos(OperationContext context, long waitStartNanos) {
         long nowNanos = context.loop.readNanos();
-        long stallNanos = Math.min(nowNanos - startNanos, nowNanos - context.downloads.getLastProgressNanos());
-        if (stallNanos < context.timeoutNanos + ClientOperation.WAIT_CHECK_INTERVAL_NANOS) {
+        return Math.min(nowNanos - waitStartNanos, nowNanos - context.downloads.getLastProgressNanos());
+    }
+
+    /** One interval longer than the timeout of the holders, whose failure may concern only their own blobs. */
+    private static long getMaxStallNanos(OperationContext context) {
+        return context.timeoutNanos + ClientOperation.WAIT_CHECK_INTERVAL_NANOS;
+    }
+
+    private void checkDeadline() {
+        if (getStallNanos(context, startNanos) < getMaxStallNanos(context)) {
             timer = context.waitTimers.scheduleTask(this::checkDeadline);
         } else {
             permit.release();

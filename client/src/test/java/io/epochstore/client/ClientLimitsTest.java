@@ -37,7 +37,7 @@ class ClientLimitsTest {
         cluster.failRequests(BlobRequest.Read.class, ErrorCode.UNAVAILABLE, 1, 2, 3);
 
         List<GetResult> results = startDownloads(300, size);
-        cluster.scheduler.runFor(ClientConfig.DEFAULT_TIMEOUT.multipliedBy(2).plusSeconds(1));
+        cluster.scheduler.runFor(ClientConfig.DEFAULT_TIMEOUT.plusSeconds(2));
 
         assertThat(results).hasSize(300).allSatisfy(result -> assertFailed(result, ErrorCode.UNAVAILABLE));
     }
