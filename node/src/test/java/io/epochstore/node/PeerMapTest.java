@@ -2,14 +2,23 @@ package io.epochstore.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.codec.Codec;
+import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.version.ProcessVersion;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerMapTest extends NodeTestBase {
     @Test
@@ -26,5 +35,31 @@ class PeerMapTest extends NodeTestBase {
         scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(nodes.getFirst().findMap().epoch()).isEqualTo(ledger.getEpoch());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relayedMapCanBeSentToAClientOfThePreviousVersion(boolean isSnapshot) {
+        network.setEncodingEnabled(true);
+        long epoch = replaceNode0WithNode3(List.of());
+        waitUntil(() -> nodes.get(1).getReportedEpoch() >= epoch);
+
+        List<Response> responses = new ArrayList<>();
+        nodes.get(2)
+                .handleRequest(
+                        new BlobRequest.Relay(
+                                1, getEndpoint(1), 1000, new Request.GetMap(isSnapshot ? 0 : epoch - 1, 0)),
+                        responses::add);
+        Response response = awaitResponse(responses);
+
+        Codec<Response> oldCodec = Codecs.derive(Response.class, ProcessVersion.CURRENT.minVersion());
+        var update = (Response.MapUpdate) oldCodec.decode(oldCodec.encode(response));
+        assertThat(
+                        isSnapshot
+                                ? ClusterMap.CODEC.decode(update.snapshot()).epoch()
+                                : MapDelta.CODEC
+                                        .decode(update.deltas().getLast())
+                                        .epoch())
+                .isEqualTo(epoch);
     }
 }

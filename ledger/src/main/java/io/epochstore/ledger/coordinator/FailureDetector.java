@@ -143,7 +143,8 @@ final class FailureDetector {
         if (observed.hasDiskFault()) {
             return Verdict.BAD_DISK;
         }
-        if (observed.heartbeatAgeNanos() >= downTimeoutNanos && isAccused) {
+        // With neither heartbeats nor datagrams it cannot pass a majority check (P9), even if it answers its peers.
+        if (observed.heartbeatAgeNanos() >= downTimeoutNanos && peers.isAccused(node.id())) {
             return Verdict.SILENT;
         }
         if (timers.registrationCount >= CRASH_LOOP_REGISTRATIONS && isAccused) {

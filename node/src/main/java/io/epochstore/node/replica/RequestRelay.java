@@ -2,6 +2,7 @@ package io.epochstore.node.replica;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -97,8 +98,17 @@ public final class RequestRelay {
                         TimeUnit.MILLISECONDS.toNanos(Math.clamp(relay.timeoutMillis(), 1, MAX_TIMEOUT_MILLIS)),
                         response -> {
                             expectedBytes -= responseBytes;
-                            responder.accept(response);
+                            responder.accept(
+                                    response instanceof Response.MapUpdate update ? prepareRelay(update) : response);
                         });
+    }
+
+    /** The client's connection may have another version than the peer's. */
+    private static Response prepareRelay(Response.MapUpdate update) {
+        return new Response.MapUpdate(
+                update.epoch(),
+                ClusterMap.CODEC.prepareRelay(update.snapshot()),
+                update.deltas().stream().map(MapDelta.CODEC::prepareRelay).toList());
     }
 
     /** Keeps one ping in flight, since every client of an overloaded peer tries to reach it through other nodes. */

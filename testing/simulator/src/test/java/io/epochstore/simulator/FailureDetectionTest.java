@@ -48,11 +48,31 @@ class FailureDetectionTest {
         startCluster(6, 0);
         environment.addFilter((_, _, message) -> message instanceof byte[]);
         runSeconds(30);
-        environment.network.partition(nodes.subList(1, 2), cluster.log.listEndpoints());
         assertOnlyDown(List.of());
 
         environment.network.isolate(nodes.getFirst());
         assertOnlyDown(nodes.subList(0, 1));
+    }
+
+    @Test
+    void nodeWithoutUdpAndWithoutTheLedgerRefusesWritesAndIsDown() {
+        startCluster(6, 0);
+        environment.addFilter((_, _, message) -> message instanceof byte[]);
+        runSeconds(30);
+        environment.network.partition(nodes.subList(1, 2), cluster.log.listEndpoints());
+        List<Response> responses = new ArrayList<>();
+        environment.addFilter((source, target, message) -> {
+            if (source.equals(nodes.get(1))
+                    && target.equals(client.getEndpoint())
+                    && message instanceof Response response) {
+                responses.add(response);
+            }
+            return false;
+        });
+        saveBlobs();
+
+        assertOnlyDown(nodes.subList(1, 2));
+        assertThat(responses).anyMatch(Response.Failure.class::isInstance).noneMatch(Response.Stored.class::isInstance);
     }
 
     @Test
@@ -96,6 +116,15 @@ class FailureDetectionTest {
         healing.run();
         runSeconds(10);
         assertThat(cluster.streamNodes()).allMatch(NodeInfo::isLive);
+    }
+
+    @Test
+    void nodeThatOnlyAnswersRequestsIsDown() {
+        startCluster(6, 0);
+        environment.addFilter(
+                (source, _, message) -> source.equals(nodes.getFirst()) && !(message instanceof Response));
+
+        assertOnlyDown(nodes.subList(0, 1));
     }
 
     @Test
