@@ -1,0 +1,12 @@
+# What the fixes of 0.3.0 cost on the data path
+
+Each `bug-*.md` states its own cost. One attempt to time them together was inconclusive. It alternated release 0.2.0 with be0411bd on a 32-core AMD EPYC guest, with
+`bench micro mix --size 4KiB --concurrency 256 --server-cpus 0-3`:
+
+| Code | Operations a second |
+|---|---|
+| 0.2.0 | 25,564, 38,790, 25,026 |
+| be0411bd | 25,397, 92,578, 76,307 |
+
+The guest's own variation is far above any difference, so this shows neither a cost nor a gain. The preload for 1 MiB reads over HTTP timed out in all three runs of 0.2.0 and in
+one of the other three, which gave 7,145 and 2,727 reads a second. No gRPC run finished. The figures in the manual are therefore still those of 0.2.0.
