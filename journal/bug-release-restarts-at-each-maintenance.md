@@ -1,4 +1,4 @@
-# Each maintenance discarded the progress of a release
+# Each maintenance discards the progress of a release (open)
 
 **Found by.** An independent model-run test of the store.
 
@@ -6,11 +6,8 @@
 
 **Cause.** Each new replica set had all three members verify the log from its start.
 
-**Fix.** `ReleaseProgress` keeps the prefix that each member's incarnation has verified. A later check looks those pages up in the member's
-index, which shows a release or known damage, and always has the last page verified. Pages end at 4 MiB.
+**Failed attempt.** Commit 66ed2a42 kept the prefix that each member had verified, and a later check only looked those pages up in the member's index. The script
+passed. But the simulator's invariant `RELEASE` had to be relaxed, and an independent model-run review rejected that: a verification could be of any age, so a release
+could delete an intact copy after silent damage to a member's. That is worse than late reclamation, so the change is undone.
 
-**Cost.** A verification can be older at the deletion. It expires after a day without progress, and when a check was blocked. The
-simulator's invariant `RELEASE` accordingly dates such a copy from the check that verified it. No format changes, and it needs no `upgrade
-commit 3`.
-
-**Test.** `ReleaseTest.releaseOutlastsItsReplicaSetsAndNoticesCopiesThatAMemberHasDroppedSince`.
+**Test.** It is expected to fail: `bin/reproduce release-restarts-at-each-maintenance`.

@@ -83,7 +83,7 @@ public final class RecordClient {
                 case "head" -> client.getSize(Digest.parse(fields[3]));
                 default -> {
                     var digests = Arrays.stream(fields[3].split(",")).map(Digest::parse).toList();
-                    var result = fields[2].equals("verify") ? client.findMissing(digests, Evidence.CONTENT) : client.findMissing(digests);
+                    var result = fields[2].equals("verify") ? client.findMissing(digests, Evidence.CONTENT) : client.findMissing(digests, Evidence.INDEX);
                     yield digests.stream().map(digest -> result.undecided().contains(digest) ? (result.missing().contains(digest) ? "undecided" : "inconsistent")
                             : result.missing().contains(digest) ? "not_found" : "ok").collect(Collectors.joining(","));
                 }

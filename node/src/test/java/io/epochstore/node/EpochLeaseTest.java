@@ -177,6 +177,7 @@ class EpochLeaseTest extends NodeTestBase {
         List<Integer> nodeIds = List.of(1, 2);
         nodeIds.forEach(nodeId -> call(nodeId, new Put(firstEpoch, DIGEST, CONTENT)));
         fault.run();
+        scheduler.runFor(LEASE_DURATION);
 
         // The refused write is stored nevertheless, and sync copies it.
         call(1, new Put(firstEpoch, lateDigest, lateContent));

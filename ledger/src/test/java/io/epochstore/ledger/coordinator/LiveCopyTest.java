@@ -142,6 +142,20 @@ class LiveCopyTest {
     }
 
     @Test
+    void removalCompletesWhenLagEndsWithoutANewEpoch() {
+        fixture = new CoordinatorFixture(3, 3);
+        FakeNode peer = fixture.nodes.get("node-2");
+        submitOperation(MAINTENANCE, "node-1");
+        peer.laggingPartitions = List.of(0);
+        fixture.runSeconds(5);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.ENTERING_MAINTENANCE);
+
+        peer.laggingPartitions = List.of();
+        fixture.runSeconds(2);
+        assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
+    }
+
+    @Test
     void maintenanceOfAFormerHolderProbesThePartitionsThatItHasLeft() {
         fixture = new CoordinatorFixture(60, 6);
         fixture.nodes.values().forEach(node -> node.canRelease = false);

@@ -7,9 +7,11 @@ import io.epochstore.ledger.raft.storage.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,11 +45,12 @@ class HistoryRetentionTest {
             }
 
             // Each attempt is a new request, since one whose wait an election has interrupted keeps an unknown outcome.
-            waitUntil(() -> assertThat(ledger.sendRequest(4, "POST", "/v1/ledger/members", replacement)
-                            .requireStatus(409)
-                            .get("message")
-                            .asString())
-                    .contains("copied the whole history"));
+            var refusal = Awaitility.await()
+                    .atMost(Duration.ofMinutes(1))
+                    .until(
+                            () -> ledger.sendRequest(4, "POST", "/v1/ledger/members", replacement),
+                            response -> response.status() < 503);
+            assertThat(refusal.requireStatus(409).get("message").asString()).contains("copied the whole history");
 
             // Neither a restart nor a read of the history prompts this copy.
             for (int member = 4; member <= 6; member++) {

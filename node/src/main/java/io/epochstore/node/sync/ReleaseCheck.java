@@ -4,9 +4,6 @@ import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.message.BlobRequest;
-import io.epochstore.core.message.Holding;
-import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
 import io.epochstore.core.runtime.Lane;
@@ -26,9 +23,6 @@ final class ReleaseCheck {
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_SHIFT = 4;
 
-    /** Bounds the work that a cancelled check loses, unless one blob is larger. */
-    private static final long MAX_PAGE_BYTES = 4 << 20;
-
     /** What a check needs from the {@link Releaser}. */
     interface Owner {
         /** False once a map has cancelled {@code check}. */
@@ -46,15 +40,13 @@ final class ReleaseCheck {
     final ReplicaSet members;
     private final NodeContext context;
     private final Owner owner;
-    private final ReleaseProgress progress;
     private final long epoch;
     private int confirmedMemberCount;
 
     /** Whether the check has been blocked, which may have lasted for days. Its earlier confirmations are then void. */
     private boolean wasBlocked;
 
-    ReleaseCheck(NodeContext context, Owner owner, int partition, ReleaseProgress progress) {
-        this.progress = progress;
+    ReleaseCheck(NodeContext context, Owner owner, int partition) {
         this.context = context;
         this.owner = owner;
         this.partition = partition;
@@ -74,20 +66,10 @@ final class ReleaseCheck {
             return;
         }
         if (wasBlocked) {
-            progress.clearPrefixes();
             start();
         } else {
             owner.releasePartition(partition);
         }
-    }
-
-    private LogPage readPage(LogPosition start) {
-        LogPage page = context.store().readLog(partition, start, LogServer.MAX_PAGE_ENTRIES);
-        int entryCount = 0;
-        for (long byteCount = 0; entryCount < page.entries().size() && byteCount < MAX_PAGE_BYTES; entryCount++) {
-            byteCount += page.entries().get(entryCount).size();
-        }
-        return entryCount == page.entries().size() ? page : context.store().readLog(partition, start, entryCount);
     }
 
     private record PageStart(LogPosition position, boolean isRetry) {}
@@ -111,57 +93,31 @@ final class ReleaseCheck {
                     break;
                 }
                 // A retry reads its page again, since a declared loss may have removed the entry that blocked it.
-                LogPage page = readPage(start.position());
+                LogPage page = context.store().readLog(partition, start.position(), LogServer.MAX_PAGE_ENTRIES);
                 if (!page.isAtEnd() && !start.isRetry()) {
                     unconfirmedPages.addFirst(new PageStart(page.lastPosition(), false));
                 }
                 if (!page.entries().isEmpty()) {
-                    // The member may have released a verified page since, or found it damaged. Its index shows both.
-                    Request request = !page.isAtEnd() && progress.isVerified(getMember(), page.lastPosition())
-                            ? new BlobRequest.CheckDigests(
-                                    epoch,
-                                    page.entries().stream()
-                                            .map(LogPage.Entry::digest)
-                                            .toList(),
-                                    false)
-                            : owner.createRequest(epoch, partition, page.entries());
-                    sendRequest(request, start.position(), page, completion);
+                    sendRequest(owner.createRequest(epoch, partition, page.entries()), start.position(), completion);
                     return;
                 }
             }
             completion.run();
         }
 
-        private NodeInfo getMember() {
-            return context.view().getMap().getNode(memberId);
-        }
-
-        private boolean holdsPage(Response.Holdings answer, LogPage page) {
-            return answer.epoch() >= epoch
-                    && answer.holdings().size() == page.entries().size()
-                    && answer.holdings().stream()
-                            .allMatch(holding -> holding == Holding.HELD || holding == Holding.ACKNOWLEDGED);
-        }
-
-        private void sendRequest(Request request, LogPosition position, LogPage page, Runnable completion) {
+        private void sendRequest(ConfirmHeld request, LogPosition position, Runnable completion) {
             // A request that can only time out would keep the checks of other partitions waiting.
             if (!PeerHealth.isResponsive(context, memberId)) {
                 scheduleRetry(position, completion);
                 return;
             }
-            NodeInfo member = getMember();
+            NodeInfo member = context.view().getMap().getNode(memberId);
             context.transport().sendRequest(member.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
-                if (response instanceof Response.Done) {
-                    progress.recordPage(member, position, page.lastPosition());
-                }
                 if (!owner.isActive(ReleaseCheck.this)) {
                     completion.run();
                 } else if (response instanceof Response.InProgress) {
-                    sendRequest(request, position, page, completion);
-                } else if (response instanceof Response.Holdings answer && !holdsPage(answer, page)) {
-                    sendRequest(owner.createRequest(epoch, partition, page.entries()), position, page, completion);
-                } else if (response instanceof Response.Done || response instanceof Response.Holdings) {
-
+                    sendRequest(request, position, completion);
+                } else if (response instanceof Response.Done) {
                     failureCount = 0;
                     confirmNextPage(completion);
                 } else {

@@ -10,7 +10,6 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,17 +26,13 @@ import org.slf4j.LoggerFactory;
 final class Releaser implements ReleaseCheck.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Releaser.class);
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** One partition at a time. Several would share a member's rate, and none would free its space until nearly all are done. */
     private static final int MAX_ACTIVE_TASKS = 3;
-
     private static final int MAX_ACTIVE_URGENT_TASKS = 24;
 
     private final NodeContext context;
     private final LocalView view;
     private final Runnable releaseListener;
     private final Map<Integer, ReleaseCheck> checks = new TreeMap<>();
-    private final Map<Integer, ReleaseProgress> progressByPartition = new HashMap<>();
     private final Deque<Consumer<Runnable>> queuedTasks = new ArrayDeque<>();
     private int activeTaskCount;
     private boolean needsScan;
@@ -55,7 +50,6 @@ final class Releaser implements ReleaseCheck.Owner {
             if (view.isRegistered() && view.getSelf().state() == NodeState.RETIRED) {
                 retiredEndpoint = view.getSelf().endpoint();
             }
-            progressByPartition.keySet().removeIf(view::isAssignedTo);
             checks.values()
                     .removeIf(check -> !isReleasable(check.partition)
                             || !map.getAssignment(check.partition).current().equals(check.members));
@@ -81,9 +75,7 @@ final class Releaser implements ReleaseCheck.Owner {
     private void scanPartitions() {
         for (PartitionUsage usage : context.store().listPartitionUsage()) {
             if (isReleasable(usage.partition()) && !checks.containsKey(usage.partition())) {
-                ReleaseProgress progress = progressByPartition.computeIfAbsent(
-                        usage.partition(), _ -> new ReleaseProgress(context.loop()));
-                var check = new ReleaseCheck(context, this, usage.partition(), progress);
+                var check = new ReleaseCheck(context, this, usage.partition());
                 checks.put(check.partition, check);
                 // No write is accepted for an unassigned partition, so after this barrier its log is final.
                 context.store().awaitWrites(check::start);
@@ -150,7 +142,6 @@ final class Releaser implements ReleaseCheck.Owner {
     public void releasePartition(int partition) {
         LOG.debug("releasing partition={} at epoch={}", partition, view.getMapEpoch());
         checks.remove(partition);
-        progressByPartition.remove(partition);
         context.store().releasePartition(partition);
         releaseListener.run();
     }

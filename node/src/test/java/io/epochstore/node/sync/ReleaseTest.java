@@ -32,22 +32,6 @@ class ReleaseTest extends SyncTestBase {
     }
 
     @Test
-    void releaseOutlastsItsReplicaSetsAndNoticesCopiesThatAMemberHasDroppedSince() {
-        setRepairRate(1 << 20);
-        List<Digest> digests = startRelease(64);
-        runSeconds(7);
-        stores.get(3).releasePartition(PARTITION);
-        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest.PullLogs);
-
-        for (int setCount = 0; setCount < 10; setCount++) {
-            settleWithoutNode0(List.of(0));
-            runSeconds(10);
-        }
-
-        assertThat(digests).noneMatch(digest -> holds(0, digest)).allMatch(digest -> holds(3, digest));
-    }
-
-    @Test
     void releaseSpeedsUpAlthoughClientRequestsAreSlow() {
         diskLatency = Duration.ofMillis(20);
         for (int nodeId = 1; nodeId <= 3; nodeId++) {

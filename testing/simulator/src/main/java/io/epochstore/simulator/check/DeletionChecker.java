@@ -24,11 +24,9 @@ import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.NetworkObserver;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +37,6 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     /** A holder's requests for the confirmations of one replica set. */
     private record ReleaseCheck(Endpoint holder, int partition, long setStartEpoch) {}
 
-    private record ResumedCopy(Endpoint holder, Endpoint member, Digest digest) {}
-
     private final Cluster cluster;
     private final SavedBlobs savedBlobs;
     private final KnownHolders knownHolders;
@@ -48,14 +44,8 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     /** When the first request of each check arrived. Only a verification after that is evidence. */
     private final Map<ReleaseCheck, Long> checkStartNanos = new HashMap<>();
 
-    /** For each holder's copy, the start of the check in which each member last verified it. A later check may resume that one. */
-    private final Map<Copy, Map<StorageMachine, Long>> verificationNanos = new HashMap<>();
-
     /** The epoch of the last write that each copy has acknowledged. */
     private final Map<Copy, Long> writeEpochs = new HashMap<>();
-
-    /** The copies that a holder has looked up in a member's index, instead of having them verified again. */
-    private final Set<ResumedCopy> resumedCopies = new HashSet<>();
 
     /** When the last retirement of each node was accepted, by node ID. */
     private final Map<Integer, Long> retireNanos = new HashMap<>();
@@ -70,8 +60,6 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
     public void observeRequest(Endpoint client, Endpoint server, Request request) {
         if (request instanceof SyncRequest.ConfirmHeld confirm) {
             recordCheckStart(client, confirm.partition(), cluster.log.getMapAt(confirm.epoch()));
-        } else if (request instanceof BlobRequest.CheckDigests check && cluster.findMachine(client) != null) {
-            check.digests().forEach(digest -> resumedCopies.add(new ResumedCopy(client, server, digest)));
         }
     }
 
@@ -86,11 +74,6 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
             StorageMachine machine = Objects.requireNonNull(cluster.findMachine(server));
             long startNanos = recordCheckStart(client, confirm.partition(), cluster.log.getMapAt(confirm.epoch()));
             for (LogPage.Entry entry : confirm.entries()) {
-                verificationNanos
-                        .computeIfAbsent(
-                                new Copy(Objects.requireNonNull(cluster.findMachine(client)), entry.digest()),
-                                _ -> new HashMap<>())
-                        .put(machine, startNanos);
                 Invariant.RELEASE.require(
                         findUndeclared(entry.digest()) == null
                                 || machine.getDirectory().hadIntactCopySince(entry.digest(), startNanos),
@@ -109,19 +92,10 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
                 Objects.requireNonNull(machine.getNode().findMap()));
         for (Digest digest : digests) {
             writeEpochs.remove(new Copy(machine, digest));
-            Map<StorageMachine, Long> nanosByMember =
-                    Objects.requireNonNullElse(verificationNanos.remove(new Copy(machine, digest)), Map.of());
             SavedBlob blob = findUndeclared(digest);
             if (blob != null) {
                 List<StorageMachine> holders = listOtherMachines(
-                        machine,
-                        other -> other.getDirectory()
-                                .hadIntactCopySince(
-                                        digest,
-                                        resumedCopies.remove(new ResumedCopy(
-                                                        machine.getEndpoint(), other.getEndpoint(), digest))
-                                                ? nanosByMember.getOrDefault(other, startNanos)
-                                                : startNanos));
+                        machine, other -> other.getDirectory().hadIntactCopySince(digest, startNanos));
                 Invariant.RELEASE.require(
                         holders.size() >= ReplicaSet.SIZE,
                         () -> "%s released %s, which leaves intact copies on %s".formatted(machine, blob, holders));
