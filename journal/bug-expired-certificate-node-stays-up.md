@@ -6,3 +6,5 @@
 - **Fix.** The same. A member also keeps reporting a certificate that had expired when its node fell silent, until that member restarts.
 - **Cost.** None. No format changes.
 - **Test.** `RotationTest.revokedMachineIsExcludedWithoutAFailedRequest`, which again requires `DOWN` before the key is replaced, and `FailureDetectorTest.onlyAnExpiredCertificateIsReportedForASilentNode`.
+- **Still open.** After the fix the script passed twice, and failed once at a load average of about 150. The cause is unconfirmed. By reading, one round of
+  `PeerSurvey` without enough answers restarts the outage's timer.
