@@ -120,6 +120,12 @@ final class FailureDetector {
 
         boolean isUnreachable = timers.unreachable.hasHeldFor(
                 observed.isResponsive() && isAccused, Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS), nowNanos);
+        // With neither heartbeats nor datagrams it cannot pass a majority check (P9), even if it answers its peers.
+        // The timer starts with the accusation, since nodes reconnect one by one after an outage of the ledger.
+        boolean lacksOutgoingTraffic = timers.noOutgoingTraffic.hasHeldFor(
+                observed.isSilent() && peers.isAccused(node.id()),
+                Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS),
+                nowNanos);
         boolean isStable = timers.healthy.hasHeldFor(
                 observed.isResponsive() && !isAccused && !isPortBlocked, timers.getHoldNanos(), nowNanos);
 
@@ -143,8 +149,8 @@ final class FailureDetector {
         if (observed.hasDiskFault()) {
             return Verdict.BAD_DISK;
         }
-        // With neither heartbeats nor datagrams it cannot pass a majority check (P9), even if it answers its peers.
-        if (observed.heartbeatAgeNanos() >= downTimeoutNanos && peers.isAccused(node.id())) {
+        if (observed.heartbeatAgeNanos() >= downTimeoutNanos
+                && ((isAccused && !survey.lackedObservers(node.id())) || lacksOutgoingTraffic)) {
             return Verdict.SILENT;
         }
         if (timers.registrationCount >= CRASH_LOOP_REGISTRATIONS && isAccused) {
@@ -164,6 +170,7 @@ final class FailureDetector {
     /** The timers of one node. */
     private static final class NodeTimers {
         final ConditionTimer unreachable = new ConditionTimer();
+        final ConditionTimer noOutgoingTraffic = new ConditionTimer();
         final ConditionTimer healthy = new ConditionTimer();
         int registrationCount;
 

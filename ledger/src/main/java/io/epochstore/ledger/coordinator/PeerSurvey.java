@@ -31,6 +31,8 @@ final class PeerSurvey {
     /** The result of a node's latest round. */
     private enum Result {
         UNKNOWN,
+        /** No other node was responsive, as during an outage of the ledger. */
+        NO_OBSERVERS,
         REACHED,
         /** Too many pings failed, but the fault may be that of their senders. */
         FAILED,
@@ -143,6 +145,11 @@ final class PeerSurvey {
         return testTarget(nodeId, target -> target.result == Result.REACHED);
     }
 
+    /** Whether the latest round had no observer to ask. */
+    boolean lackedObservers(int nodeId) {
+        return testTarget(nodeId, target -> target.result == Result.NO_OBSERVERS);
+    }
+
     /** Whether the latest round has shown that the observers cannot reach the node. */
     boolean isUnreachable(int nodeId) {
         return testTarget(nodeId, target -> target.result == Result.CORROBORATED);
@@ -180,6 +187,7 @@ final class PeerSurvey {
         private final List<NodeInfo> reporters = new ArrayList<>();
         private final List<NodeInfo> failedReporters = new ArrayList<>();
         private long servingCount;
+        private int senderCount;
         private int pendingCount;
         private boolean isComplete;
 
@@ -203,7 +211,8 @@ final class PeerSurvey {
             servingCount = senders.stream()
                     .filter(sender -> peers.getObservation(sender.id()).isServing())
                     .count();
-            pendingCount = senders.size();
+            senderCount = senders.size();
+            pendingCount = senderCount;
             target.isInFlight = true;
             for (NodeInfo sender : senders) {
                 transport.sendRequest(
@@ -257,7 +266,7 @@ final class PeerSurvey {
 
         private Result computeResult() {
             if (reporters.isEmpty()) {
-                return Result.UNKNOWN;
+                return senderCount == 0 ? Result.NO_OBSERVERS : Result.UNKNOWN;
             }
             if (!hasFailed(failedReporters.size(), reporters.size())) {
                 return Result.REACHED;

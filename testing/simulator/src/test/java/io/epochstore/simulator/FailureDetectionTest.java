@@ -76,6 +76,21 @@ class FailureDetectionTest {
     }
 
     @Test
+    void nodesThatReconnectLateAfterALedgerOutageStayUpWithoutUdp() {
+        startCluster(6, 0);
+        environment.addFilter((_, _, message) -> message instanceof byte[]);
+        runSeconds(30);
+        environment.network.partition(nodes, cluster.log.listEndpoints());
+        runSeconds(30);
+        environment.network.healPartitions();
+        environment.network.partition(nodes.subList(3, 6), cluster.log.listEndpoints());
+        runSeconds(5);
+        environment.network.healPartitions();
+
+        assertOnlyDown(List.of());
+    }
+
+    @Test
     void syncCompletesThirdCopiesWithoutUdp() {
         startCluster(3, 0);
         environment.addFilter((_, _, message) -> message instanceof byte[]);
