@@ -10,8 +10,8 @@ since a later recovery may have missed one. `RecoveryFence` stores first a term 
 concurrent recoveries fails, unless both draw the same of 100,000 values. A recovery also refuses while a node holds an epoch lease, which
 shows a running ledger that the recovering machine cannot reach.
 
-A ledger that keeps running while it is cut off from the recovering machine and from all nodes cannot be seen. Only a mark for each of its
-decisions would fence it, also with all members present. The runbook therefore still begins with stopping every member.
+A ledger that keeps running while it is cut off from the recovering machine and from all nodes cannot be seen. It
+[refuses an operator's changes](bug-cut-off-ledger-decides-after-recovery.md), and the runbook still begins with stopping every member.
 
 **Cost.** A recovery within 2 s of the loss waits 2.5 s. A recovered sole member needs 2 nodes to start. Its directory has a new file,
 `recovery`. Nodes of 0.2.0 report no lease.

@@ -8,6 +8,7 @@ import io.epochstore.admin.api.SettingList;
 import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.Json;
@@ -21,6 +22,7 @@ import io.epochstore.ledger.state.VersionGate;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -100,6 +102,7 @@ final class ChangeExecutor {
     }
 
     private Change.Reply executeChange(Change change) throws IOException {
+        requireNotSuperseded(change);
         return switch (change) {
             case Change.SubmitOperation(OperationRequest request, boolean isDryRun) ->
                 createOperationReply(
@@ -121,6 +124,21 @@ final class ChangeExecutor {
                 yield createReply(HttpResponseStatus.OK, LedgerReport.collectStatus(context));
             }
         };
+    }
+
+    private void requireNotSuperseded(Change change) {
+        List<String> lostNodeNames = List.of();
+        if (change instanceof Change.SubmitOperation(OperationRequest request, boolean isDryRun)) {
+            if (isDryRun) {
+                return;
+            }
+            lostNodeNames = request.type() == OperationType.DECLARE_LOSS ? request.nodeNames() : List.of();
+        }
+        try {
+            context.member().checkNotSuperseded(lostNodeNames);
+        } catch (IOException e) {
+            throw AdminErrors.createRejection(RejectionCode.NO_QUORUM, e.getMessage() + "; this attempt has no effect");
+        }
     }
 
     private <T> T awaitValue(BiConsumer<LedgerAdmin, Consumer<AdminResult<T>>> call) throws IOException {

@@ -254,6 +254,11 @@ public final class RaftMember implements Closeable {
                 .bytes();
     }
 
+    /** On the leader, precedes an operator's change; see {@link SupersessionCheck#checkBeforeChange}. */
+    public void checkNotSuperseded(List<String> lostNodeNames) throws IOException {
+        supersession.checkBeforeChange(lostNodeNames);
+    }
+
     /** On the leader, adds and removes members one at a time, if its term and voters are those of {@code expectedStatus}. */
     public void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
             throws MembershipException {

@@ -13,6 +13,7 @@ import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A member's access to the marks and epochs of the storage nodes. Thread-safe; its calls block. */
@@ -61,13 +63,14 @@ public final class WitnessClient {
                 .toList();
     }
 
-    /** Returns the answers of the first {@code count} of {@code witnesses} that respond, or fewer. Asks few if those answer. */
-    List<Response.Mark> readFirstMarks(List<Witness> witnesses, int count) {
+    /** Returns the answers of {@code witnesses} up to the first that are {@code isSufficient}. Asks few if {@code count} are. */
+    List<Response.Mark> readFirstMarks(
+            List<Witness> witnesses, int count, Predicate<Collection<Response.Mark>> isSufficient) {
         Map<UUID, Response.Mark> answers = new HashMap<>();
         try {
             collectMarks(listEndpoints(witnesses), HighWaterMark.NONE, count, answer -> {
                 answers.put(answer.storeId(), answer);
-                return answers.size() >= count;
+                return isSufficient.test(answers.values());
             });
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -65,6 +65,11 @@ final class StubNode implements AutoCloseable {
         reportedEpochOffset = offset;
     }
 
+    /** Stores {@code newMark}, as a recovery does. */
+    void raiseMark(HighWaterMark newMark) {
+        mark = mark.merge(newMark);
+    }
+
     /** Restarts with the same data directory on another port. */
     void moveToNewPort() {
         server.close();
@@ -141,7 +146,7 @@ final class StubNode implements AutoCloseable {
             case Request.GetMap getMap -> maps.createUpdate(getMap.afterEpoch());
             case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
             case Request.RaiseMark raise -> {
-                mark = mark.merge(raise.mark());
+                raiseMark(raise.mark());
                 yield new Response.Mark(registration.storeId(), mark, maps.getEpoch());
             }
             case Request.GetInventory _ ->

@@ -225,6 +225,17 @@ final class TestLedger implements AutoCloseable {
                 .toList();
     }
 
+    /** Starts and adds {@code count} storage nodes, and waits until each has the first placement. */
+    List<StubNode> startPlacedNodes(int count) {
+        List<StubNode> startedNodes = startNodes(count);
+        List<String> names =
+                IntStream.rangeClosed(1, count).mapToObj("'node-%d'"::formatted).toList();
+        sendChange(1, "POST", "/v1/operations", "{'type': 'add', 'nodes': %s}".formatted(names))
+                .requireStatus(202);
+        waitUntil(() -> assertThat(startedNodes).allMatch(node -> node.getMap().hasPlacement()));
+        return startedNodes;
+    }
+
     void waitUntilReady(int... members) {
         for (int member : members) {
             waitUntil(() -> sendRequest(member, "GET", "/readyz", "").requireStatus(200));

@@ -1,0 +1,69 @@
+package io.epochstore.ledger.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.message.HighWaterMark;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a running ledger with all of its members decides while a recovery may have replaced it. */
+@Execution(ExecutionMode.CONCURRENT)
+class SupersessionTest {
+    private static final HighWaterMark RECOVERY_MARK = new HighWaterMark(200_000, 200_000, 1L << 32);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesChangesWhileItReachesOnlyTheNodeThatARecoveryMayHaveMissed() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startPlacedNodes(3);
+            nodes.subList(0, 2).forEach(node -> node.setReachable(false));
+
+            assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}");
+            assertRefused(ledger, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1']}");
+            assertThat(ledger.getEpoch(1)).isPositive();
+
+            // The declaration passes this check, and is then refused since the nodes are still UP.
+            ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1', 'node-2']}")
+                    .requireStatus(409);
+            ledger.startNode("node-4");
+            ledger.setScrubRate(1, 1);
+        }
+    }
+
+    @Test
+    void findsTheMarksOfARecoveryWithoutAnyChangeButToleratesOneFalseMark() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startNodes(6);
+            int leader = ledger.findLeader(1);
+            nodes.get(1).raiseMark(RECOVERY_MARK);
+            ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'add', 'nodes': ['node-1', 'node-2', 'node-3']}")
+                    .requireStatus(202);
+            TestLedger.waitUntil(
+                    () -> assertThat(nodes.getFirst().getMap().hasPlacement()).isTrue());
+            ledger.setScrubRate(leader, 1);
+
+            // The recovery has missed the first node.
+            nodes.subList(2, 6).forEach(node -> node.raiseMark(RECOVERY_MARK));
+
+            ledger.waitForObstacle(leader, "a recovery has replaced it");
+        }
+    }
+
+    private static void assertRefused(TestLedger ledger, String method, String path, String body) {
+        TestLedger.waitUntil(() -> {
+            TestLedger.Reply reply = ledger.sendRequest(1, method, path, body);
+            if (reply.status() < 500) {
+                throw new IllegalStateException("the ledger decided the change, with status=" + reply.status());
+            }
+            assertThat(reply.requireStatus(503).get("message").asString())
+                    .contains("1 storage nodes confirm that no recovery has replaced this ledger");
+        });
+    }
+}
