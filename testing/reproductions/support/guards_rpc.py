@@ -23,6 +23,11 @@ def encode_string(text: str) -> bytes:
     return encode_integer(len(text.encode())) + text.encode()
 
 
+def encode_heartbeat(node_id: int, epoch: int) -> bytes:
+    # The tag, node ID, incarnation, epoch and disk health; 2 empty lists, 15 statistics, and 6 empty or null fields.
+    return bytes([31]) + encode_integer(node_id) + b"\1" + encode_integer(epoch) + b"\1" + bytes(2 + 15 + 6)
+
+
 def encode_request(body: bytes) -> bytes:
     return struct.pack(">IQII", 16 + len(body), 1, int(time.monotonic() * 1000) & 0xFFFFFFFF, TIMEOUT_MS) + body
 

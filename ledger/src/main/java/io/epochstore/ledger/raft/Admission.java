@@ -2,6 +2,7 @@ package io.epochstore.ledger.raft;
 
 import io.epochstore.core.message.Response;
 import io.epochstore.ledger.raft.quorum.AdmissionRule;
+import io.epochstore.ledger.raft.quorum.EpochEvidence;
 import io.epochstore.ledger.raft.quorum.VotingGate;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.rpc.EntryId;
@@ -46,6 +47,7 @@ final class Admission {
     private final WitnessClient witnesses;
     private final Set<MemberAddress> knownMembers;
     private final SupersessionCheck supersession;
+    private final EpochClaimCheck epochClaims;
     private @Nullable LogSummary bestLog;
     private volatile String obstacle = "the member is starting";
 
@@ -56,13 +58,15 @@ final class Admission {
             MemberClient client,
             WitnessClient witnesses,
             List<MemberAddress> seeds,
-            SupersessionCheck supersession) {
+            SupersessionCheck supersession,
+            EpochClaimCheck epochClaims) {
         this.replica = replica;
         this.log = log;
         this.gate = gate;
         this.client = client;
         this.witnesses = witnesses;
         this.supersession = supersession;
+        this.epochClaims = epochClaims;
         knownMembers = new LinkedHashSet<>(seeds);
         knownMembers.add(replica.getSelf().address());
     }
@@ -129,8 +133,10 @@ final class Admission {
             bestLog = client.callMember(
                     best.voter().address(), new MemberRequest.SummarizeLog(), LogSummary.class, SUMMARY_TIMEOUT);
         }
-        witnesses.getNodeReports().checkLogEpoch(bestLog.epoch());
-        List<Response.Mark> marks = witnesses.readMarks(bestLog.witnesses());
+        EpochEvidence evidence = new EpochEvidence(bestLog, witnesses.readMarks(bestLog.witnesses()));
+        epochClaims.evaluateClaims(evidence);
+        epochClaims.checkLog(bestLog);
+        List<Response.Mark> marks = evidence.listCredibleAnswers();
         supersession.checkAnswerCount(marks, bestLog.witnesses().size());
         return new AdmissionRule(statuses, bestLog, marks).computeBound();
     }

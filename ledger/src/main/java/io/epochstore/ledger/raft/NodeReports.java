@@ -23,7 +23,7 @@ public final class NodeReports {
     private final UUID clusterId;
     private final Predicate<MachineIdentity> isRevoked;
 
-    /** An epoch outlasts its sender's silence, since it stays proof of lost history. The sender is empty without TLS. */
+    /** An epoch outlasts its sender's silence, since it may be the only sign of lost history. The sender is empty without TLS. */
     private final Map<Optional<MachineIdentity>, Long> highestEpochsBySender = new ConcurrentHashMap<>();
 
     private final SequencedMap<UUID, Endpoint> endpointsByStoreId = new LinkedHashMap<>();
@@ -68,6 +68,10 @@ public final class NodeReports {
                             e))
                     .orElse(e);
         }
+    }
+
+    void removeEpochsAbove(long epoch) {
+        highestEpochsBySender.values().removeIf(claimedEpoch -> claimedEpoch > epoch);
     }
 
     private Optional<Map.Entry<Optional<MachineIdentity>, Long>> findClaimAbove(long epoch) {

@@ -29,7 +29,7 @@ final class Proposer {
     private final RatisReplica replica;
     private final VotingGate gate;
     private final StateChecksums checksums;
-    private final NodeReports nodeReports;
+    private final EpochClaimCheck epochClaims;
     private final SupersessionCheck supersession;
     private final AtomicLong lastCommandIndex = new AtomicLong();
     private final BarrierBatcher barriers = new BarrierBatcher(
@@ -44,13 +44,13 @@ final class Proposer {
             RatisReplica replica,
             VotingGate gate,
             StateChecksums checksums,
-            NodeReports nodeReports,
+            EpochClaimCheck epochClaims,
             SupersessionCheck supersession) {
         this.supersession = supersession;
         this.replica = replica;
         this.gate = gate;
         this.checksums = checksums;
-        this.nodeReports = nodeReports;
+        this.epochClaims = epochClaims;
     }
 
     /** See {@link RatisReplica#proposeCommand}. Does not block. */
@@ -77,11 +77,7 @@ final class Proposer {
             return "the member is not admitted";
         }
         try {
-            // A follower may apply and publish an epoch before the leader does.
-            if (nodeReports.hasEpochAbove(replica.getApplied().state().getEpoch())) {
-                nodeReports.checkLogEpoch(
-                        replica.getTail().replayLog(Long.MAX_VALUE).getEpoch());
-            }
+            epochClaims.checkOwnLog();
             return supersession.findObstacle();
         } catch (IOException e) {
             return String.valueOf(e.getMessage());

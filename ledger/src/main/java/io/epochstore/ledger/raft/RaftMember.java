@@ -78,6 +78,7 @@ public final class RaftMember implements Closeable {
     private final DivergenceDetector divergenceDetector;
     private final MarkConfirmer confirmer;
     private final SupersessionCheck supersession;
+    private final EpochClaimCheck epochClaims;
     private final Proposer proposer;
     private final ReplicatedLog log;
     private final MapChecksums mapChecksums = new MapChecksums();
@@ -120,14 +121,15 @@ public final class RaftMember implements Closeable {
         divergenceDetector = new DivergenceDetector(replica, client, checksums, divergenceMarker);
         confirmer = new MarkConfirmer(replica, client, witnesses);
         supersession = new SupersessionCheck(replica, witnesses, directory.readMarkedNodeCount());
-        proposer = new Proposer(replica, gate, checksums, witnesses.getNodeReports(), supersession);
+        epochClaims = new EpochClaimCheck(replica, witnesses);
+        proposer = new Proposer(replica, gate, checksums, epochClaims, supersession);
         log = new ReplicatedLog(coordinatorLoop, replica, proposer);
         publicationGate = new PublicationGate(
                 replica,
                 client,
                 mapChecksums,
                 (applied, transition) -> log.deliverEntry(host.getLogListener(), applied, transition));
-        admission = new Admission(replica, log, gate, client, witnesses, seeds, supersession);
+        admission = new Admission(replica, log, gate, client, witnesses, seeds, supersession, epochClaims);
         freshReads = new FreshReads(replica, proposer, log, client);
         changer = new MembershipChanger(replica, client);
         versions = new MemberVersions(client);
@@ -146,6 +148,7 @@ public final class RaftMember implements Closeable {
         startTask(supervisor::measureRoundTrips);
         startTask(publicationGate::deliverEntries);
         startTask(proposer::publishChecksums);
+        startTask(epochClaims::verifyClaims);
         startTask(() -> {
             admission.admitMember();
             VersionGate.checkSupported(replica.getApplied().state().map().clusterVersion());

@@ -44,6 +44,7 @@ final class StubNode implements AutoCloseable {
     private RpcServer server;
     private volatile boolean isReachable = true;
     private volatile long reportedEpochOffset;
+    private volatile long answeredEpochOffset;
     private volatile Response.Registered registered;
     private volatile ClusterMap map;
     private volatile HighWaterMark mark = HighWaterMark.NONE;
@@ -63,6 +64,11 @@ final class StubNode implements AutoCloseable {
     /** Raises the epoch in the heartbeats, as if the node had followed another ledger. */
     void setReportedEpochOffset(long offset) {
         reportedEpochOffset = offset;
+    }
+
+    /** Raises the epoch that accompanies the node's mark. */
+    void setAnsweredEpochOffset(long offset) {
+        answeredEpochOffset = offset;
     }
 
     /** Stores {@code newMark}, as a recovery does. */
@@ -147,7 +153,7 @@ final class StubNode implements AutoCloseable {
             case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
             case Request.RaiseMark raise -> {
                 raiseMark(raise.mark());
-                yield new Response.Mark(registration.storeId(), mark, maps.getEpoch());
+                yield new Response.Mark(registration.storeId(), mark, maps.getEpoch() + answeredEpochOffset);
             }
             case Request.GetInventory _ ->
                 new Response.Inventory(

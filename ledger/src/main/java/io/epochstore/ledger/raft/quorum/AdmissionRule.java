@@ -9,7 +9,6 @@ import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The rule by which a member is admitted without a leader. Every decision that counts is on a supermajority of the
@@ -82,8 +81,7 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
     }
 
     private void checkResponders(WitnessSet set, int requiredCount, String advice) throws IOException {
-        long count =
-                set.countResponders(marks.stream().map(Response.Mark::storeId).collect(Collectors.toSet()));
+        long count = set.countResponders(marks);
         if (count < requiredCount) {
             throw new IOException("%d of %d storage nodes have reported their marks, expected at least %d; %s"
                     .formatted(count, set.storeIds().size(), requiredCount, advice));

@@ -5,11 +5,10 @@ import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 
 /**
  * The rule by which a {@link Decision} counts without a supermajority. First a write quorum of storage nodes stores its
@@ -19,7 +18,7 @@ import java.util.UUID;
 public final class Confirmation {
     private final Decision decision;
     private final LogSummary log;
-    private final Set<UUID> markedStoreIds = new HashSet<>();
+    private final List<Response.Mark> answers = new ArrayList<>();
 
     /** {@code log} is that of the candidate or leader. */
     public Confirmation(Decision decision, LogSummary log) {
@@ -28,17 +27,20 @@ public final class Confirmation {
     }
 
     /**
-     * Records that a node has stored the mark.
+     * Records that a node has stored the mark. One with an implausible epoch counts as silent.
      *
      * @throws IOException if the node knows of a later leader, such as that of a recovered ledger
      */
     public void recordMark(Response.Mark answer) throws IOException {
+        if (EpochEvidence.isImplausible(answer, log)) {
+            return;
+        }
         AdmissionRule.checkNodeEpoch(answer.epoch(), log.epoch());
         if (answer.mark().entryTerm() > decision.mark().term()) {
             throw new IOException("a storage node has the mark of an entry of term=%d, above this member's term=%d"
                     .formatted(answer.mark().entryTerm(), decision.mark().term()));
         }
-        markedStoreIds.add(answer.storeId());
+        answers.add(answer);
     }
 
     public boolean hasWriteQuorum() {
@@ -51,8 +53,7 @@ public final class Confirmation {
         if (set != null) {
             throw new IOException(
                     "a bare majority of the members needs %d of %d storage nodes to store its decisions, and %d answer; start the other members or the nodes"
-                            .formatted(
-                                    set.getWriteQuorum(), set.storeIds().size(), set.countResponders(markedStoreIds)));
+                            .formatted(set.getWriteQuorum(), set.storeIds().size(), set.countResponders(answers)));
         }
     }
 
@@ -68,7 +69,7 @@ public final class Confirmation {
 
     private Optional<WitnessSet> findUnmarkedSet() {
         return log.witnessSets().stream()
-                .filter(set -> set.countResponders(markedStoreIds) < set.getWriteQuorum())
+                .filter(set -> set.countResponders(answers) < set.getWriteQuorum())
                 .findFirst();
     }
 }

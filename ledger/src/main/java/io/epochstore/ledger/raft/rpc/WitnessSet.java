@@ -3,9 +3,12 @@ package io.epochstore.ledger.raft.rpc;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.Response;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The storage nodes of one map that keep the ledger's high-water marks: those that are neither failed nor retired. They
@@ -35,7 +38,8 @@ public record WitnessSet(List<UUID> storeIds) {
         return storeIds.size() - getWriteQuorum() + Math.clamp(storeIds.size(), 1, SHARED_NODE_COUNT);
     }
 
-    public long countResponders(Set<UUID> responderIds) {
+    public long countResponders(Collection<Response.Mark> answers) {
+        Set<UUID> responderIds = answers.stream().map(Response.Mark::storeId).collect(Collectors.toSet());
         return storeIds.stream().filter(responderIds::contains).count();
     }
 }

@@ -1,0 +1,93 @@
+package io.epochstore.ledger.raft;
+
+import io.epochstore.ledger.raft.quorum.EpochEvidence;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
+import io.epochstore.ledger.raft.rpc.LogSummary;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a member while a request's epoch suggests that its log is outdated. Such a claim is dismissed only if the nodes, asked
+ * directly, refute it and none has confirmed it. Thread-safe.
+ */
+final class EpochClaimCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochClaimCheck.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** A dismissal also holds for new claims for this long, so that a sender who repeats one cannot keep the ledger stopped. */
+    private static final Duration DISMISSAL_DURATION = Duration.ofSeconds(5);
+
+    private final RatisReplica replica;
+    private final WitnessClient witnesses;
+    private final NodeReports reports;
+    private volatile long dismissalEndNanos = System.nanoTime();
+
+    /** The highest epoch with which a node has answered since the present claims arose. It outlasts that node's silence. */
+    private long confirmedEpoch;
+
+    EpochClaimCheck(RatisReplica replica, WitnessClient witnesses) {
+        this.replica = replica;
+        this.witnesses = witnesses;
+        reports = witnesses.getNodeReports();
+    }
+
+    /** Throws {@link IOException} if a claim beyond this member's log stands. May replay the log. */
+    void checkOwnLog() throws IOException {
+        // A follower may apply and publish an epoch before the leader does.
+        if (reports.hasEpochAbove(replica.getApplied().state().getEpoch())) {
+            checkLog(replica.getTail().summarizeLog());
+        }
+    }
+
+    /** Throws {@link IOException} if a claim beyond {@code log} stands. */
+    void checkLog(LogSummary log) throws IOException {
+        if (System.nanoTime() - dismissalEndNanos >= 0) {
+            reports.checkLogEpoch(log.epoch());
+        }
+    }
+
+    /** Dismisses the claims that {@code evidence} refutes. */
+    synchronized void evaluateClaims(EpochEvidence evidence) {
+        long logEpoch = evidence.log().epoch();
+        if (!reports.hasEpochAbove(logEpoch)) {
+            confirmedEpoch = 0;
+            return;
+        }
+        confirmedEpoch = Math.max(confirmedEpoch, evidence.findHighestEpoch());
+        if (confirmedEpoch > logEpoch) {
+            dismissalEndNanos = System.nanoTime();
+        } else if (evidence.hasRefutingMajority()) {
+            LOG.warn("dismissing an epoch beyond the log's epoch={}, which the storage nodes refute", logEpoch);
+            reports.removeEpochsAbove(logEpoch);
+            dismissalEndNanos = System.nanoTime() + DISMISSAL_DURATION.toNanos();
+        }
+    }
+
+    /** Asks the nodes about each claim while this member leads. Never returns. */
+    void verifyClaims() throws InterruptedException {
+        while (true) {
+            try {
+                if (replica.isLeader() && hasClaim()) {
+                    var answers =
+                            witnesses.readMarks(replica.getTail().summarizeLog().witnesses());
+                    // The log may have grown while the nodes answered.
+                    evaluateClaims(new EpochEvidence(replica.getTail().summarizeLog(), answers));
+                }
+            } catch (IOException e) {
+                LOG.debug("cannot read the log to verify a claimed epoch", e);
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private synchronized boolean hasClaim() throws IOException {
+        boolean hasClaim = reports.hasEpochAbove(replica.getApplied().state().getEpoch())
+                && reports.hasEpochAbove(replica.getTail().summarizeLog().epoch());
+        if (!hasClaim) {
+            confirmedEpoch = 0;
+        }
+        return hasClaim;
+    }
+}
