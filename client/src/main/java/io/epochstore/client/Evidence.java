@@ -5,5 +5,10 @@ public enum Evidence {
     /** Its index, without disk I/O. Damage that no read or scrub has detected counts as a copy. */
     INDEX,
     /** The whole copy, which it reads from its disk and verifies. */
-    CONTENT
+    CONTENT,
+    /**
+     * As {@link #CONTENT}, but a replica that cannot reach the ledger's majority counts too, although its loss may have been declared
+     * since. That suits a caller who will read the blob, and not one who will delete its own content.
+     */
+    CONTENT_WITHOUT_MAJORITY
 }

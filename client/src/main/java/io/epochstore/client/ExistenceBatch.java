@@ -61,7 +61,7 @@ final class ExistenceBatch {
             return;
         }
         int startIndex = nextIndex;
-        int digestCount = evidence == Evidence.CONTENT ? VERIFIED_SLICE_DIGEST_COUNT : SLICE_DIGEST_COUNT;
+        int digestCount = evidence != Evidence.INDEX ? VERIFIED_SLICE_DIGEST_COUNT : SLICE_DIGEST_COUNT;
         nextIndex = Math.min(startIndex + digestCount, digests.size());
         long startNanos = context.loop.readNanos();
         runningSliceCount++;
@@ -95,7 +95,7 @@ final class ExistenceBatch {
                 && sliceVerdicts.contains(Verdict.UNDECIDED)) {
             failedSliceCount++;
         }
-        if (evidence == Evidence.CONTENT && canStartSlice()) {
+        if (evidence != Evidence.INDEX && canStartSlice()) {
             startNextSlice();
         } else if (runningSliceCount == 0 && !canStartSlice()) {
             finish();

@@ -38,6 +38,9 @@ final class ExistenceCheck extends LookupOperation {
     /** How long a pending answer or a newer map is awaited before a write is completed, which costs far more. */
     private static final long COMPLETION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The timeout of a request for which a node may read large copies. */
+    private static final long LARGE_COPY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final class Entry {
         final Digest digest;
         Verdict verdict = Verdict.UNDECIDED;
@@ -113,7 +116,7 @@ final class ExistenceCheck extends LookupOperation {
     /** The verification of a large blob ends by the deadline of its write, which grows with the size. */
     @Override
     long getDeadlineNanos() {
-        return evidence == Evidence.CONTENT && runningCompletionCount > 0
+        return evidence != Evidence.INDEX && runningCompletionCount > 0
                 ? context.loop.readNanos() + context.timeoutNanos
                 : super.getDeadlineNanos();
     }
@@ -175,13 +178,14 @@ final class ExistenceCheck extends LookupOperation {
             finish(null);
             return;
         }
+        boolean isLeaseOptional = evidence == Evidence.CONTENT_WITHOUT_MAJORITY;
         unsentQueries.forEach((peer, queries) -> {
             List<Digest> digests = new ArrayList<>(queries.size());
             queries.forEach(digestQuery -> digests.add(digestQuery.entry().digest));
             peer.sendRequest(
                     Lane.INTERACTIVE,
-                    new CheckDigests(routedEpoch, digests, evidence == Evidence.CONTENT),
-                    REQUEST_TIMEOUT_NANOS,
+                    new CheckDigests(routedEpoch, digests, evidence != Evidence.INDEX, isLeaseOptional),
+                    isLeaseOptional ? LARGE_COPY_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                     response -> handleResponse(queries, response));
         });
         unsentQueries.clear();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
@@ -168,6 +169,21 @@ class EpochLeaseTest extends NodeTestBase {
     @Test
     void nodeThatHasLearnedOfItsLossAcknowledgesNoCopy() {
         assertHoldingsAfterFault(() -> List.of(1, 2).forEach(this::failNodeWithoutItsKnowledge), Holding.HELD);
+    }
+
+    @Test
+    void verifiesCopiesOfAnySizeWithoutALeaseOnlyForACheckThatPermitsIt() {
+        byte[] largeContent = new byte[Limits.MAX_INLINE_BYTES + 1];
+        List<Digest> digests = List.of(DIGEST, Digest.compute(largeContent));
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        call(1, new Put(firstEpoch, digests.getLast(), largeContent));
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        scheduler.runFor(LEASE_DURATION);
+
+        assertThat(call(1, new CheckDigests(firstEpoch, digests, true, true)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.ACKNOWLEDGED), false));
+        assertThat(call(1, new CheckDigests(firstEpoch, digests, true, false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.HELD, Holding.HELD), false));
     }
 
     /** A blob that was written after {@code fault} is never acknowledged. An earlier one has {@code expectedHolding}. */

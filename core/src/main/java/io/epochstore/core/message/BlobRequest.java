@@ -130,9 +130,19 @@ public sealed interface BlobRequest extends Request {
      *
      * @param shouldVerify whether a copy counts only after the node has read it. One that is too large to read promptly
      *     is {@link Holding#HELD}, and the client verifies it with a {@link Commit}
+     * @param isLeaseOptional whether a verified copy counts without the epoch lease. A node that lacks it would refuse the commit, and so
+     *     reads copies of any size
      */
     @Tag(15)
-    record CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) implements BlobRequest, Relayable {}
+    record CheckDigests(
+            long epoch,
+            List<Digest> digests,
+            boolean shouldVerify,
+            @Since(3) boolean isLeaseOptional) implements BlobRequest, Relayable {
+        public CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify) {
+            this(epoch, digests, shouldVerify, false);
+        }
+    }
 
     /**
      * Asks for a linearizable read of the ledger's epoch that begins after this request arrives (P6). Answered by {@link

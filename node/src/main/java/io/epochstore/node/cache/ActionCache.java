@@ -1,6 +1,8 @@
 package io.epochstore.node.cache;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.core.Digest;
 import io.epochstore.core.admission.MemoryAccount;
@@ -36,8 +38,13 @@ public final class ActionCache {
         this.blobs = blobs;
         verifier = new OutputVerifier(
                 entries.loop(),
-                (digests, callback) ->
-                        SavedSizeQuery.findSavedSizes(blobs, digests, callback, _ -> callback.accept(Map.of())));
+                (digests, callback) -> SavedSizeQuery.findSavedSizes(
+                        blobs, digests, Evidence.CONTENT_WITHOUT_MAJORITY, callback, _ -> callback.accept(Map.of())),
+                (digests, callback) -> blobs.findMissing(
+                        digests,
+                        Evidence.INDEX,
+                        result -> callback.accept(result instanceof ExistenceResult.Checked checked
+                                && checked.missing().isEmpty())));
     }
 
     /** Passes the action's result to {@code callback}, or null for a miss. */

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * journal/bug-expired-action-checks-sustain-misses.md}.
  */
 final class OutputVerifier {
-    /** A hit replaces no upload, so a recent verification is as good as one just before the answer. */
+    /** A hit replaces no upload, so a recent verification suffices, if the indexes still prove the output saved. */
     static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final int MAX_VERIFIED_COUNT = 1 << 15;
@@ -31,6 +31,9 @@ final class OutputVerifier {
     /** A small blob costs a seek. This limits a slice to 512 outputs. */
     private static final long MIN_CHARGE_BYTES = 64 << 10;
 
+    /** The recently verified outputs of one slice. */
+    private static final int MAX_INDEX_CHECK_COUNT = 4096;
+
     /** Checks of more than one slice would otherwise share the replicas until all of them time out. */
     private static final int MAX_RUNNING_LARGE_CHECK_COUNT = 2;
 
@@ -38,14 +41,19 @@ final class OutputVerifier {
 
     private final EventLoop loop;
     private final BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery;
+    private final BiConsumer<List<Digest>, Consumer<Boolean>> indexCheck;
     private final SequencedMap<Blob, Long> verificationNanos = new LinkedHashMap<>();
     private final Deque<Check> queuedChecks = new ArrayDeque<>();
     private int runningLargeCheckCount;
 
-    /** {@code savedSizeQuery} passes on the sizes of those digests that verified copies prove to be saved. */
-    OutputVerifier(EventLoop loop, BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery) {
+    /** {@code savedSizeQuery} passes on the sizes of those digests that verified copies prove to be saved, and {@code indexCheck} whether the replicas' indexes prove all digests saved. */
+    OutputVerifier(
+            EventLoop loop,
+            BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery,
+            BiConsumer<List<Digest>, Consumer<Boolean>> indexCheck) {
         this.loop = loop;
         this.savedSizeQuery = savedSizeQuery;
+        this.indexCheck = indexCheck;
     }
 
     /** Tells {@code callback} whether all {@code outputs}, which may repeat, are saved. Starts no reads after {@code deadlineNanos}. */
@@ -81,16 +89,37 @@ final class OutputVerifier {
 
     private void verifyNextSlice(Check check, Consumer<Boolean> callback) {
         Set<Blob> slice = new LinkedHashSet<>();
-        for (long byteCount = 0; byteCount < SLICE_BYTES && check.remainingOutputs.hasNext(); ) {
+        Set<Digest> verifiedDigests = new LinkedHashSet<>();
+        long byteCount = 0;
+        while (byteCount < SLICE_BYTES
+                && verifiedDigests.size() < MAX_INDEX_CHECK_COUNT
+                && check.remainingOutputs.hasNext()) {
             Blob output = check.remainingOutputs.next();
-            if (needsVerification(output) && slice.add(output)) {
+            if (!needsVerification(output)) {
+                verifiedDigests.add(output.digest());
+            } else if (slice.add(output)) {
                 byteCount += getChargeBytes(output);
             }
         }
-        if (slice.isEmpty() || isExpired(check)) {
-            callback.accept(slice.isEmpty());
-            return;
+        boolean isComplete = slice.isEmpty() && verifiedDigests.isEmpty();
+        if (isComplete || isExpired(check)) {
+            callback.accept(isComplete);
+        } else if (verifiedDigests.isEmpty()) {
+            verifySlice(check, slice, callback);
+        } else {
+            indexCheck.accept(List.copyOf(verifiedDigests), isSaved -> {
+                if (!isSaved) {
+                    callback.accept(false);
+                } else if (slice.isEmpty()) {
+                    verifyNextSlice(check, callback);
+                } else {
+                    verifySlice(check, slice, callback);
+                }
+            });
         }
+    }
+
+    private void verifySlice(Check check, Set<Blob> slice, Consumer<Boolean> callback) {
         savedSizeQuery.accept(slice.stream().map(Blob::digest).toList(), savedSizes -> {
             List<Blob> savedOutputs = slice.stream()
                     .filter(output -> savedSizes.getOrDefault(output.digest(), -1L) == output.size())

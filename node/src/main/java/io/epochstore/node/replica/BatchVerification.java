@@ -1,7 +1,6 @@
 package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
-import io.epochstore.core.Limits;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.index.CopyState;
 import java.util.HashSet;
@@ -12,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Reads the copies of one existence check, a few at a time. To answer within the client's timeout it skips large copies,
+ * Reads the copies of one existence check, a few at a time. To answer within the client's timeout it skips copies above {@code maxBlobBytes},
  * and those that it does not reach in time. The client verifies those with a commit each.
  */
 final class BatchVerification {
@@ -21,6 +20,7 @@ final class BatchVerification {
 
     private final NodeContext context;
     private final Iterator<Digest> remainingDigests;
+    private final long maxBlobBytes;
     private final Consumer<Set<Digest>> callback;
     private final long startNanos;
     private final Set<Digest> intactDigests = new HashSet<>();
@@ -29,16 +29,19 @@ final class BatchVerification {
     /** A read can complete before the store returns, which must not recurse for each digest. */
     private boolean isStartingReads;
 
-    private BatchVerification(NodeContext context, List<Digest> digests, Consumer<Set<Digest>> callback) {
+    private BatchVerification(
+            NodeContext context, List<Digest> digests, long maxBlobBytes, Consumer<Set<Digest>> callback) {
         this.context = context;
         this.remainingDigests = digests.iterator();
+        this.maxBlobBytes = maxBlobBytes;
         this.callback = callback;
         this.startNanos = context.loop().readNanos();
     }
 
     /** Passes to {@code callback} those of {@code digests} whose copies were read and found intact. */
-    static void verifyCopies(NodeContext context, List<Digest> digests, Consumer<Set<Digest>> callback) {
-        new BatchVerification(context, digests, callback).startReads();
+    static void verifyCopies(
+            NodeContext context, List<Digest> digests, long maxBlobBytes, Consumer<Set<Digest>> callback) {
+        new BatchVerification(context, digests, maxBlobBytes, callback).startReads();
     }
 
     private void startReads() {
@@ -48,7 +51,7 @@ final class BatchVerification {
                 && context.loop().readNanos() - startNanos < TIME_LIMIT_NANOS) {
             Digest digest = remainingDigests.next();
             long size = context.store().getBlobSize(digest);
-            if (size >= 0 && size <= Limits.MAX_INLINE_BYTES) {
+            if (size >= 0 && size <= maxBlobBytes) {
                 runningCount++;
                 context.store().verifyBlob(digest, state -> completeRead(digest, state));
             }

@@ -48,6 +48,9 @@ public final class ExistenceHandler {
                 BatchVerification.verifyCopies(
                         context,
                         request.digests(),
+                        request.isLeaseOptional() && !lease.hasLease()
+                                ? Limits.MAX_BLOB_BYTES
+                                : Limits.MAX_INLINE_BYTES,
                         intactDigests -> responder.accept(createHoldings(request, intactDigests::contains)));
             } else {
                 responder.accept(createHoldings(request, _ -> true));
@@ -63,7 +66,7 @@ public final class ExistenceHandler {
         // A verified check replaces an upload. Without a lease, the node's loss may have been declared.
         boolean isInService = view.isAtLeast(request.epoch())
                 && fence.findRefusal(view.getReportedEpoch()) == null
-                && (hasLease || !request.shouldVerify());
+                && (hasLease || !request.shouldVerify() || request.isLeaseOptional());
         List<Holding> holdings = new ArrayList<>(request.digests().size());
         for (Digest digest : request.digests()) {
             holdings.add(

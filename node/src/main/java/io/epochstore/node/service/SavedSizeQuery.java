@@ -32,7 +32,17 @@ public final class SavedSizeQuery {
             List<Digest> digests,
             Consumer<Map<Digest, Long>> onResult,
             Consumer<Failed> onFailure) {
-        service.findMissing(digests, Evidence.CONTENT, result -> {
+        findSavedSizes(service, digests, Evidence.CONTENT, onResult, onFailure);
+    }
+
+    /** Passes to {@code onResult} the sizes of those {@code digests} that {@code evidence} proves to be saved. */
+    public static void findSavedSizes(
+            BlobService service,
+            List<Digest> digests,
+            Evidence evidence,
+            Consumer<Map<Digest, Long>> onResult,
+            Consumer<Failed> onFailure) {
+        service.findMissing(digests, evidence, result -> {
             switch (result) {
                 case ExistenceResult.Checked checked -> {
                     Set<Digest> savedDigests = new LinkedHashSet<>(digests);

@@ -23,10 +23,12 @@ class OutputVerifierTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedLoop loop = scheduler.createLoop();
-    private final OutputVerifier verifier = new OutputVerifier(loop, this::findSavedSizes);
+    private final OutputVerifier verifier = new OutputVerifier(
+            loop, this::findSavedSizes, (_, callback) -> loop.execute(() -> callback.accept(this.areCopiesIndexed)));
     private final List<Boolean> results = new ArrayList<>();
     private long queueEndNanos = loop.readNanos();
     private boolean areCopiesIntact = true;
+    private boolean areCopiesIndexed = true;
 
     @Test
     void surgeOfDifferentActionsGetsHitsAndLeavesNoBacklog() {
@@ -53,6 +55,17 @@ class OutputVerifierTest {
         scheduler.runFor(Duration.ofNanos(OutputVerifier.VALIDITY_NANOS).plusSeconds(1));
         areCopiesIntact = false;
 
+        lookUpAction(0, 1);
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).containsExactly(true, false);
+    }
+
+    @Test
+    void recentlyVerifiedOutputIsMissingOnceItsCopiesAreGone() {
+        lookUpAction(0, 1);
+        scheduler.runFor(Duration.ofSeconds(1));
+        areCopiesIndexed = false;
         lookUpAction(0, 1);
         scheduler.runFor(Duration.ofSeconds(1));
 
