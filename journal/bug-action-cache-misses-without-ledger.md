@@ -1,11 +1,16 @@
-# Without the ledger's majority, action lookups wait and miss (open)
+# Without the ledger's majority, action lookups waited and missed
 
 An independent model-run test of the store found it in the fix of `existence-check-counts-corrupt-copy`, before any release.
 
-**Symptom.** With two of three members stopped, a lookup takes 3 s and misses, although its outputs are readable. Release 0.2.0 gave a hit.
+**Symptom.** With two of three members stopped, a lookup took 3 s and missed, although its outputs were readable. Release 0.2.0 gave a hit.
 
 **Cause.** A verifying check needs the epoch lease, and verifies a large copy by a commit, which needs the majority.
 
-**Not fixed yet.** Falling back to the indexes would bring back hits on corrupt outputs. A fix needs a request that verifies a copy of any size without a write.
+**Fix.** Falling back to the indexes would have brought back hits on corrupt outputs. Instead, the check of an action's outputs tells the replicas that the
+lease is optional. One that has none reads its copies, of any size, and counts those that had passed a majority check. The lease only shows that no loss has
+been declared, which matters to a caller that will delete its content, and a caller with a hit has none.
 
-**Test.** It is expected to fail: `bin/reproduce action-cache-misses-without-ledger` shows it on real processes.
+**Cost.** A side without the majority can give a hit for outputs that it holds, and that the other side has declared lost, as release 0.2.0 did. Replicas of
+0.2.0 ignore the flag, so lookups without the majority miss during the upgrade.
+
+**Test.** `EpochLeaseTest.verifiesCopiesOfAnySizeWithoutALeaseOnlyForACheckThatPermitsIt`. `bin/reproduce action-cache-misses-without-ledger` shows it on real processes.
