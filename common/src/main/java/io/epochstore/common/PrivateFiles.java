@@ -1,9 +1,11 @@
 package io.epochstore.common;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -15,14 +17,25 @@ import java.util.stream.Stream;
 public final class PrivateFiles {
     private PrivateFiles() {}
 
-    /** Writes {@code file} with mode 0600. A reader sees the old content or the new, also after a crash. */
+    /** Writes {@code file}, or the target of that link, durably and with mode 0600. A reader sees the old content or the new, also after a crash. */
     public static void replaceFile(Path file, byte[] content) {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file)) {
+            throw new ToolException("cannot write %s: it is not a regular file, or a link to one".formatted(file));
+        }
         try {
-            Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+            Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+            Path directory = Objects.requireNonNull(target.getParent());
             Files.createDirectories(directory);
             Path temporaryFile = Files.createTempFile(directory, ".", ".tmp"); // Created with mode 0600.
-            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
         } catch (IOException e) {
             throw new ToolException("cannot write " + file, e);
         }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster for one run. Closing it kills its processes and deletes its data, and its logs unless they are kept. */
@@ -21,17 +20,15 @@ public final class TemporaryCluster implements AutoCloseable {
     private @Nullable ServerMonitor monitor;
     private boolean keepsLogs = true;
 
-    /** Uses {@code requestedDirectory} if it is empty or absent, and otherwise a new directory inside it. */
+    /** Uses {@code requestedDirectory} if it is absent, and otherwise a new directory inside it, since it may be a mount point. */
     public TemporaryCluster(@Nullable Path requestedDirectory, Consumer<String> log) throws IOException {
         this.log = log;
         if (requestedDirectory == null) {
             directory = Files.createTempDirectory("epochstore-bench-");
+        } else if (Files.exists(requestedDirectory)) {
+            directory = Files.createTempDirectory(requestedDirectory, "bench-");
         } else {
-            try (Stream<Path> entries = Files.list(Files.createDirectories(requestedDirectory))) {
-                directory = entries.findAny().isEmpty()
-                        ? requestedDirectory
-                        : Files.createTempDirectory(requestedDirectory, "bench-");
-            }
+            directory = Files.createDirectories(requestedDirectory);
         }
         if (Files.getFileStore(directory).type().equals("tmpfs")) {
             log.accept("warning: %s is in memory, where fsync costs nothing; choose a disk with --dir"

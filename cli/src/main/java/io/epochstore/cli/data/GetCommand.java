@@ -65,7 +65,7 @@ public final class GetCommand implements Callable<Integer> {
         if (isStdout && isTree) {
             throw new CommandException(ExitCode.USAGE, "--tree needs -o DIR");
         }
-        if (isStdout && output.isJson()) {
+        if (output.isJson() && (isStdout || OutputFile.isStdout(outputPath))) {
             throw new CommandException(ExitCode.USAGE, "--json needs -o FILE, since the blob would be on stdout too");
         }
         List<Digest> digests = parseDigests();

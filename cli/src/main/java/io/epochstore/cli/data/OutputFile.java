@@ -26,6 +26,23 @@ final class OutputFile {
 
     /** Returns the blob's size. Only a regular file is replaced; a link keeps its target, which need not exist. */
     static long downloadBlob(EpochstoreClient client, Digest digest, Path outputPath) throws IOException {
+        Path path = resolveLinks(outputPath);
+        if (Files.isSymbolicLink(path)) {
+            return downloadToDescriptor(client, digest, path);
+        }
+        if (!Files.exists(path) || Files.isRegularFile(path)) {
+            return client.get(digest, path);
+        }
+        return streamBlob(client, digest, path, StandardOpenOption.WRITE);
+    }
+
+    /** Whether {@code outputPath} names descriptor 1 of this process, as {@code /dev/stdout} does. */
+    static boolean isStdout(Path outputPath) throws IOException {
+        return resolveLinks(outputPath).equals(getDescriptorPath(1));
+    }
+
+    /** Follows symbolic links, but not that of a descriptor. */
+    private static Path resolveLinks(Path outputPath) throws IOException {
         Path path = outputPath;
         for (int linkCount = 0; Files.isSymbolicLink(path); linkCount++) {
             if (linkCount == MAX_LINK_COUNT) {
@@ -33,14 +50,15 @@ final class OutputFile {
             }
             Path link = path.resolveSibling(".").toRealPath().resolve(path.getFileName());
             if (DESCRIPTOR_PATH.matcher(link.toString()).matches()) {
-                return downloadToDescriptor(client, digest, link);
+                return link;
             }
             path = link.resolveSibling(Files.readSymbolicLink(link));
         }
-        if (!Files.exists(path) || Files.isRegularFile(path)) {
-            return client.get(digest, path);
-        }
-        return streamBlob(client, digest, path, StandardOpenOption.WRITE);
+        return path;
+    }
+
+    private static Path getDescriptorPath(int descriptor) throws IOException {
+        return Path.of("/proc/self/fd").toRealPath().resolve(Integer.toString(descriptor));
     }
 
     /** The file behind a descriptor has other content, and its owner keeps writing to it. */
@@ -49,12 +67,8 @@ final class OutputFile {
         if (!Files.getPosixFilePermissions(link, LinkOption.NOFOLLOW_LINKS).contains(PosixFilePermission.OWNER_WRITE)) {
             throw new FileSystemException(link.toString(), null, "the descriptor is not open for writing");
         }
-        Path ownDescriptors = Path.of("/proc/self/fd").toRealPath();
         FileDescriptor descriptor = Map.of(
-                        ownDescriptors.resolve("1"),
-                        FileDescriptor.out,
-                        ownDescriptors.resolve("2"),
-                        FileDescriptor.err)
+                        getDescriptorPath(1), FileDescriptor.out, getDescriptorPath(2), FileDescriptor.err)
                 .get(link);
         return descriptor != null
                 ? client.get(digest, new FileOutputStream(descriptor))

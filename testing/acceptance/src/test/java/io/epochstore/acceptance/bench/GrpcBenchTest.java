@@ -19,5 +19,6 @@ class GrpcBenchTest {
         assertThat(Commands.runProcess(builder).assertSuccess().stdout().lines())
                 .hasSize(5)
                 .allMatch(line -> line.endsWith("errors 0"));
+        assertThat(directory).isEmptyDirectory();
     }
 }

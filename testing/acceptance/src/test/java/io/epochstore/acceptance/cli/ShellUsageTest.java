@@ -177,6 +177,27 @@ class ShellUsageTest {
                 grep 'cannot write file=' log""");
     }
 
+    @Test
+    void getRefusesJsonForEveryNameOfStdout() throws IOException {
+        runScript("""
+                put_blob 10
+                expect_exit 2 epochstore get $digest -o /dev/stdout --json >copy
+                python3 -m json.tool copy""");
+    }
+
+    @Test
+    void backupKeepsALinkAndRefusesAPipe() throws IOException {
+        runScript("""
+                echo old >target
+                ln -s target link
+                epochstore ledger backup link
+                test -L link
+                test $(stat -c %s target) -gt 100
+                mkfifo pipe
+                expect_exit 1 epochstore ledger backup pipe
+                test -p pipe""");
+    }
+
     private static void runScript(String script) throws IOException {
         ProcessBuilder shell = Commands.createProgram("bash", "-exo", "pipefail", "-c", PRELUDE + script)
                 .directory(Files.createTempDirectory(FIXTURE.getScratchDirectory(), "shell")
