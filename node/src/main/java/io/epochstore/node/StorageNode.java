@@ -126,7 +126,7 @@ public final class StorageNode implements RequestHandler {
         var retirement = new Retirement(context, sync, config.profile().endpoint(), this::stopNode);
         registrar = new Registrar(context, config, directory, majorityCheck, retirement::startHandover, this::stopNode);
 
-        controlHandler = new ControlHandler(context, registrar);
+        controlHandler = new ControlHandler(context, registrar, lease);
         readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
         var confirmedCopies = new ConfirmedCopies(context, lease);
         existenceHandler = new ExistenceHandler(context, lease, majorityCheck.getFence(), confirmedCopies);

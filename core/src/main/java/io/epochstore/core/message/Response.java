@@ -249,8 +249,12 @@ public sealed interface Response {
     /** The elapsed parts of a node's {@code repair_delay} and of its maintenance, each 0 if it does not apply. */
     record NodeAbsence(int nodeId, long downNanos, long maintenanceNanos) {}
 
-    /** A {@link Pong} with {@link Request.PaddedPing#PADDING}. */
+    /**
+     * A {@link Pong} with {@link Request.PaddedPing#PADDING}.
+     *
+     * @param isLeaseLost whether the node has failed to renew its epoch lease for {@code down_timeout}
+     */
     @Tag(50)
     @Since(3)
-    record PaddedPong(String padding) implements Response {}
+    record PaddedPong(String padding, boolean isLeaseLost) implements Response {}
 }

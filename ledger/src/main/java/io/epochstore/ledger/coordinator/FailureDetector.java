@@ -38,11 +38,15 @@ final class FailureDetector {
     /** In the order in which they are submitted. */
     private enum Verdict {
         SILENT(NodeHealth.DOWN, "no heartbeat for down_timeout, and suspected by peers"),
-        DISCONNECTED(NodeHealth.DOWN, "no heartbeat, and peers cannot reach its RPC port"),
+        DISCONNECTED(
+                NodeHealth.DOWN,
+                "no heartbeat, and peers cannot reach its RPC port or find it cut off from the ledger"),
         CRASH_LOOP(NodeHealth.DOWN, "stops soon after each start"),
         BAD_DISK(NodeHealth.DOWN, "the disk has stalled or failed"),
         UNREACHABLE(NodeHealth.DOWN, "sends heartbeats, but most peers cannot reach it"),
-        PORT_BLOCKED(NodeHealth.DOWN, "sends heartbeats, but peers cannot reach its RPC port"),
+        PORT_BLOCKED(
+                NodeHealth.DOWN,
+                "sends heartbeats, but peers cannot reach its RPC port or find it cut off from the ledger"),
         RETURNED(NodeHealth.UP, "sends heartbeats again"),
         RETIRING(NodeHealth.FAILED, "went DOWN while being retired"),
         OVERDUE(NodeHealth.FAILED, "DOWN for repair_delay");
@@ -122,8 +126,9 @@ final class FailureDetector {
                 observed.isResponsive() && isAccused, Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS), nowNanos);
         // With neither heartbeats nor datagrams it cannot pass a majority check (P9), even if it answers its peers.
         // The timer starts with the accusation, since nodes reconnect one by one after an outage of the ledger.
+        // From version 3 such a node fails its pings, and one that only this member misses does not.
         boolean lacksOutgoingTraffic = timers.noOutgoingTraffic.hasHeldFor(
-                observed.isSilent() && peers.isAccused(node.id()),
+                !ledger.getMap().hasVersion3Rules() && observed.isSilent() && peers.isAccused(node.id()),
                 Math.max(downTimeoutNanos, MIN_UNREACHABLE_NANOS),
                 nowNanos);
         boolean isStable = timers.healthy.hasHeldFor(

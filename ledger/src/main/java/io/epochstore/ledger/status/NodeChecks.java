@@ -92,8 +92,8 @@ final class NodeChecks {
         checks.checkNodes(
                 "NODE_UNREACHABLE",
                 WARNING,
-                "send heartbeats, but pings do not reach their RPC port",
-                "Check the firewall, the MTU and the advertised address. Storage nodes and ledger members must reach that port.",
+                "send heartbeats, but pings of their RPC port fail",
+                "Check the firewall, the MTU and the advertised address. Storage nodes and ledger members must reach that port, and the nodes must reach most ledger members.",
                 node -> getObservation(node).isResponsive()
                         && !getObservation(node).isServing());
         checks.checkNodes(

@@ -153,8 +153,10 @@ final class PartitionCopies {
             if (!assignment.isAssignedTo(node.info().id())) {
                 continue;
             }
-            boolean hasSyncedSinceReport =
-                    assignment.isFullHolder(node.info().id()) && node.getUsage().getEpoch() < assignment.settledEpoch();
+            // The next report of a silent node never arrives, and neither does its lag.
+            boolean hasSyncedSinceReport = !node.observed().isSilent()
+                    && assignment.isFullHolder(node.info().id())
+                    && node.getUsage().getEpoch() < assignment.settledEpoch();
             copyCount += hasSyncedSinceReport
                     ? expectedCount
                     : Math.min(expectedCount, node.getUsage().getBlobCount(partition));

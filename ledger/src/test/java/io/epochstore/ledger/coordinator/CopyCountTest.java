@@ -72,6 +72,24 @@ class CopyCountTest {
     }
 
     @Test
+    void silentMemberIsNoCopyOfTheBlobsAfterItsLastReport() {
+        String[] names = fixture.startNodes(1);
+        FakeNode added = fixture.nodes.get(names[0]);
+        fixture.runSeconds(1);
+        // Its next three heartbeats carry its sync reports, but no usage.
+        added.heartbeatCount = 1;
+        fixture.submitOperation(OperationType.ADD, false, names);
+        fixture.runUntil(() -> added.heartbeatCount == 4, 3);
+        added.reachesLedger = false;
+
+        fixture.blobsPerPartition = 11;
+        fixture.runSeconds(15);
+
+        assertThat(fixture.getState().streamUnsettled()).isEmpty();
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
+    }
+
+    @Test
     void damagedAndMissingCopiesDoNotCount() {
         node.damagedPartitions = List.of(1, 2);
         fixture.nodes.get("node-2").laggingPartitions = List.of(3);

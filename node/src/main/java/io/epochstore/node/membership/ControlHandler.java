@@ -15,6 +15,7 @@ import io.epochstore.store.WriteResult;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that concern the node itself and no blob: pings, its inventory, and the ledger's mark. */
 public final class ControlHandler {
@@ -22,10 +23,12 @@ public final class ControlHandler {
 
     private final NodeContext context;
     private final Registrar registrar;
+    private final LeaseKeeper lease;
 
-    public ControlHandler(NodeContext context, Registrar registrar) {
+    public ControlHandler(NodeContext context, Registrar registrar, LeaseKeeper lease) {
         this.context = context;
         this.registrar = registrar;
+        this.lease = lease;
     }
 
     public boolean isDiskHealthy() {
@@ -49,7 +52,9 @@ public final class ControlHandler {
 
     public Response answerPaddedPing() {
         Response response = answerPing();
-        return response instanceof Response.Pong ? new Response.PaddedPong(Request.PaddedPing.PADDING) : response;
+        return response instanceof Response.Pong
+                ? new Response.PaddedPong(Request.PaddedPing.PADDING, lease.isLeaseLost())
+                : response;
     }
 
     public void pingPeer(int nodeId, Consumer<Response> responder) {
@@ -60,8 +65,7 @@ public final class ControlHandler {
                     .createFailure(ErrorCode.UNAVAILABLE, "nodeId=%d is not in this node's map".formatted(nodeId)));
             return;
         }
-        Consumer<Response> reporter = response -> responder.accept(
-                new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null));
+        Consumer<Response> reporter = response -> responder.accept(new Response.PeerPinged(findPingFailure(response)));
         sendPing(peer, new Request.PaddedPing(Request.PaddedPing.PADDING), response -> {
             // A peer of version 2 has no padded ping.
             if (response instanceof Response.Failure failure && failure.code() == ErrorCode.INCOMPATIBLE_VERSION) {
@@ -70,6 +74,14 @@ public final class ControlHandler {
                 reporter.accept(response);
             }
         });
+    }
+
+    /** A peer without a lease confirms no write. That is its own fault only if this node had a lease all that time. */
+    private Response.@Nullable Failure findPingFailure(Response response) {
+        if (response instanceof Response.PaddedPong pong && pong.isLeaseLost() && lease.isLeaseStable()) {
+            return new Response.Failure(ErrorCode.UNAVAILABLE, "the peer has had no epoch lease for down_timeout");
+        }
+        return response instanceof Response.Failure failure ? failure : null;
     }
 
     private void sendPing(NodeInfo peer, Request ping, Consumer<Response> handler) {

@@ -4,12 +4,16 @@ import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.settings.Setting;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * P6: renews the node's {@link EpochLease}. No timer ends a lease: each use reads the clock, because after a pause a
  * request can be served before any timer runs.
  */
 public final class LeaseKeeper {
+    /** Longer than an election and the reconnections after it, whatever {@code down_timeout} is. */
+    private static final long MIN_STATE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private record Renewal(long startNanos, long epoch) {}
 
     private final NodeContext context;
@@ -21,6 +25,10 @@ public final class LeaseKeeper {
     private long leaseStartNanos;
     private long lastReadNanos;
     private long writeLeaseNanos;
+    private boolean hadLease;
+
+    /** The consecutive renewal intervals that have ended in the state {@link #hadLease}. A pause counts as one. */
+    private long stateIntervalCount;
 
     public LeaseKeeper(NodeContext context, MajorityCheck majorityCheck) {
         this.context = context;
@@ -35,7 +43,27 @@ public final class LeaseKeeper {
     /** Renews also before registration, so that the node serves with a lease from its first request. */
     public void start() {
         renewLease();
-        context.loop().scheduleRepeating(EpochLease.RENEWAL_INTERVAL_NANOS, this::renewLease);
+        context.loop().scheduleRepeating(EpochLease.RENEWAL_INTERVAL_NANOS, () -> {
+            boolean hasLease = hasLease();
+            stateIntervalCount = hasLease == hadLease ? stateIntervalCount + 1 : 0;
+            hadLease = hasLease;
+            renewLease();
+        });
+    }
+
+    /** Whether the node has run without a lease for {@code down_timeout}: it lacks the ledger's majority or newest map. */
+    boolean isLeaseLost() {
+        return !hadLease && !hasLease() && hasStateLasted();
+    }
+
+    /** Whether the node has held its lease for {@code down_timeout}, which shows that the ledger has been available. */
+    boolean isLeaseStable() {
+        return hadLease && hasLease() && hasStateLasted();
+    }
+
+    private boolean hasStateLasted() {
+        return stateIntervalCount * EpochLease.RENEWAL_INTERVAL_NANOS
+                >= Math.max(MIN_STATE_NANOS, context.view().getSetting(Setting.DOWN_TIMEOUT));
     }
 
     public boolean hasLease() {

@@ -143,6 +143,41 @@ class FailureDetectionTest {
     }
 
     @Test
+    void nodeThatOpensNoConnectionIsDownOnceItMissesAnEpoch() {
+        startCluster(6, 0);
+        Runnable healing = environment.addFilter(
+                (source, _, message) -> source.equals(nodes.getFirst()) && message instanceof Request);
+        environment.network.isolate(nodes.getLast());
+
+        assertOnlyDown(List.of(nodes.getFirst(), nodes.getLast()));
+
+        healing.run();
+        waitForHealth(NodeHealth.UP);
+    }
+
+    @Test
+    void nodeThatReachesOnlyTheLeaderIsDown() {
+        startCluster(6, 0);
+        environment.addFilter((_, _, message) -> message instanceof byte[]);
+        environment.network.partition(
+                nodes.subList(0, 1),
+                followers.stream().map(LedgerMember::getEndpoint).toList());
+
+        assertOnlyDown(nodes.subList(0, 1));
+    }
+
+    @Test
+    void nodeThatOnlyTheLeaderMissesStaysUpWithoutUdp() {
+        startCluster(6, 0);
+        environment.addFilter((_, _, message) -> message instanceof byte[]);
+        runSeconds(30);
+
+        environment.network.partition(List.of(leader.getEndpoint()), nodes.subList(0, 1));
+
+        assertOnlyDown(List.of());
+    }
+
+    @Test
     void minorityOfATcpSplitIsDown() {
         startCluster(6, 0);
         dropTcp((source, target) ->
