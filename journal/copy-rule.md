@@ -23,6 +23,3 @@ Two first attempts were too strict:
 
 Version 2 must give the results of release 0.2.0, so its state machine keeps the old count. Its leader applies the new rule first, and
 omits the responses of nodes that would count wrongly. Such a refusal can name more partitions and causes than it should.
-
-Status can still be too high for a joining member that has missed new writes, until its backfill ends: it reports no lag meanwhile.
-Admission is not affected, since the probe pulls those writes. This comes from reading the code.

@@ -110,7 +110,7 @@ final class PartitionCopies {
         return Math.max(copies, isReadable ? 1 : 0);
     }
 
-    /** Whether the node has fetched the writes that it missed. One that is being backfilled is expected to lag. */
+    /** Whether the node has fetched the writes that it missed. */
     private boolean isUpToDate(ServingNode node, long assignedBlobCount) {
         if (node.isFull() && node.getUsage().getBlobCount(partition) < assignedBlobCount) {
             return false;
@@ -122,7 +122,7 @@ final class PartitionCopies {
                 && !assignment.deferredNodeIds().isEmpty()) {
             return false;
         }
-        return !node.isLagging(partition) || !(assignment.isFullHolder(nodeId) || assignment.isDeferred(nodeId));
+        return !node.isLagging(partition);
     }
 
     private int countAssignedCopies(Predicate<ServingNode> isCounted, Predicate<ServingNode> isUpToDate) {

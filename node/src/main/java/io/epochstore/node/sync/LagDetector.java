@@ -53,7 +53,7 @@ final class LagDetector {
     /** Records that {@code source} lists {@code entries}, which are yet to be fetched. */
     void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
         // CopyRule already excludes a node that is catching up from the sets that it has missed.
-        if (!source.owner.isCatchingUp()) {
+        if (!source.isBackfill()) {
             expectFirstBlob(source, entries, QUEUE_TIMEOUT_NANOS);
         }
     }

@@ -103,9 +103,10 @@ final class LogPuller {
     void handleAnnouncement(AnnounceLogs announcement) {
         for (int partition : announcement.partitions()) {
             PartitionSync sync = partitions.get(partition);
-            Source source = sync == null ? null : sync.findSource(announcement.sourceId());
-            if (source != null) {
-                requestPull(source);
+            for (Source source : sync == null ? List.<Source>of() : sync.listSources()) {
+                if (source.nodeId == announcement.sourceId()) {
+                    requestPull(source);
+                }
             }
         }
     }
@@ -210,7 +211,10 @@ final class LogPuller {
     }
 
     private boolean isPullable(Source source) {
-        return source.needsPull && !source.isBusy && !source.isCancelled() && !slots.isWaiting(source.owner);
+        return source.needsPull
+                && !source.isBusy
+                && !source.isCancelled()
+                && (source.runsBesideBackfill() || !slots.isWaiting(source.owner));
     }
 
     private void enqueue(Source source) {
@@ -285,8 +289,8 @@ final class LogPuller {
     private Cursor createCursor(Source source) {
         PartitionSync sync = source.owner;
         LogPosition start =
-                sync.isDeferred() ? source.tailCursor : context.store().getCursor(sync.partition, source.nodeId);
-        return new Cursor(sync.partition, Objects.requireNonNullElse(source.scanPosition, start), sync.isDeferred());
+                source.isTail ? source.tailCursor : context.store().getCursor(sync.partition, source.nodeId);
+        return new Cursor(sync.partition, Objects.requireNonNullElse(source.scanPosition, start), source.isTail);
     }
 
     private void handlePage(Source source, LogPages answer, LogPage page) {
@@ -300,7 +304,7 @@ final class LogPuller {
             return;
         }
         lagDetector.recordQueuedBlobs(source, lacking);
-        if (isBulk(sync, lacking)) {
+        if (!source.runsBesideBackfill() && isBulk(sync, lacking)) {
             slots.addBulkCandidate(sync);
             assignSlots();
             if (slots.isWaiting(sync)) {
@@ -309,7 +313,7 @@ final class LogPuller {
             }
         }
         BlobSource firstSource = BlobSource.findNode(context.view().getMap(), source.nodeId);
-        fetcher.fetchBlobs(sync.partition, lacking, firstSource, sync.isCatchingUp(), () -> {
+        fetcher.fetchBlobs(sync.partition, lacking, firstSource, source.isBackfill(), () -> {
             if (!source.isCancelled()) {
                 List<LogPage.Entry> unfetched = fetcher.listLacking(lacking);
                 lagDetector.recordUnfetchedBlobs(source, unfetched);
@@ -330,7 +334,7 @@ final class LogPuller {
         source.hasGap |= !holdsEveryBlob;
         if (source.hasGap) {
             source.scanPosition = page.lastPosition();
-        } else if (sync.isDeferred()) {
+        } else if (source.isTail) {
             source.tailCursor = page.lastPosition();
         } else {
             context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
@@ -342,7 +346,9 @@ final class LogPuller {
             scheduleGapRetry(source);
         } else if (page.isAtEnd()) {
             source.gapRetryCount = 0;
-            recordEvidence(sync, source.nodeId, answer.incarnation(), answer.epoch());
+            if (!source.isTail) {
+                recordEvidence(sync, source.nodeId, answer.incarnation(), answer.epoch());
+            }
         }
         finishPull(source, !page.isAtEnd());
     }
@@ -384,6 +390,6 @@ final class LogPuller {
         Peer peer = peers.get(source.nodeId);
         boolean isAnswering =
                 (peer == null || peer.failureCount == 0) && !context.suspicion().isRpcSuspected(source.nodeId);
-        return (source.isBusy || source.needsPull) && isAnswering;
+        return (source.isBusy || source.needsPull) && isAnswering && !source.runsBesideBackfill();
     }
 }

@@ -7,10 +7,13 @@ import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.ReportRule;
 import io.epochstore.core.message.LedgerRequest.SyncReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,10 @@ final class PartitionSync {
         final PartitionSync owner;
         final int nodeId;
         final long incarnation;
+
+        /** Whether it follows only the entries since this node joined, and so is no evidence for a report. */
+        final boolean isTail;
+
         final SourceLag lag = new SourceLag();
 
         /** Whether the log may have entries that were not pulled. */
@@ -39,7 +46,7 @@ final class PartitionSync {
         /** Whether a pull, or the fetch of its page, is in progress. */
         boolean isBusy;
 
-        /** A substitute's cursor. It is not stored, since it has passed blobs that the node does not hold. */
+        /** The cursor of a tail. It is not stored, since it has passed blobs that the node does not hold. */
         LogPosition tailCursor = LogPosition.START;
 
         /** The position of a pull that runs ahead of the cursor, past a gap. */
@@ -51,21 +58,37 @@ final class PartitionSync {
 
         int gapRetryCount;
 
-        Source(PartitionSync owner, NodeInfo node) {
+        Source(PartitionSync owner, NodeInfo node, boolean isTail) {
             this.owner = owner;
             this.nodeId = node.id();
             this.incarnation = node.incarnation();
+            this.isTail = isTail;
+            // An announcement or a poll starts it, so that a new map does not open a connection to every peer.
+            needsPull = !runsBesideBackfill();
+        }
+
+        /** Whether it is the tail of a member that is catching up. That needs no backfill slot. */
+        boolean runsBesideBackfill() {
+            return isTail && !owner.isDeferred();
+        }
+
+        /** Whether its entries are old blobs, as opposed to third copies of new writes. */
+        boolean isBackfill() {
+            return !isTail && owner.isCatchingUp();
         }
 
         @SuppressWarnings("ReferenceEquality")
         boolean isCancelled() {
-            return owner.sources.get(nodeId) != this;
+            return owner.sources.get(new SourceKey(nodeId, isTail)) != this;
         }
     }
 
+    private record SourceKey(int nodeId, boolean isTail) {}
+
     final int partition;
     private final int selfId;
-    private final Map<Integer, Source> sources = new TreeMap<>();
+    private final Map<SourceKey, Source> sources =
+            new TreeMap<>(Comparator.comparingInt(SourceKey::nodeId).thenComparing(SourceKey::isTail));
     private final Set<Integer> pulledSourceIds = new HashSet<>();
 
     private Assignment assignment;
@@ -118,7 +141,7 @@ final class PartitionSync {
         boolean needsRound =
                 !isDeferred() && reportEpoch == 0 && ReportRule.isReportRelevant(map, assignment, selfId, map.epoch());
         roundEpoch = needsRound ? map.epoch() : 0;
-        updateSources();
+        updateSources(map);
         return true;
     }
 
@@ -140,19 +163,36 @@ final class PartitionSync {
         return nodes;
     }
 
-    private void updateSources() {
-
-        List<NodeInfo> peers = sourceNodes.stream()
-                .filter(node ->
-                        node.id() != selfId && (!isDeferred() || TailStarts.isTailSource(assignment, node.id())))
-                .toList();
-        sources.values()
-                .removeIf(source -> peers.stream()
-                        .noneMatch(peer -> peer.id() == source.nodeId && peer.incarnation() == source.incarnation));
-        for (NodeInfo peer : peers) {
-            Source source = sources.computeIfAbsent(peer.id(), nodeId -> new Source(this, peer));
-            source.needsPull |= roundEpoch != 0;
+    /**
+     * A member that is catching up counts as a copy of the current set's writes. It follows the other members' tails too,
+     * since its backfill reaches the writes that it misses only at its end.
+     */
+    private void updateSources(ClusterMap map) {
+        ReplicaSet current = assignment.current();
+        boolean followsMembers = isCatchingUp()
+                && current.contains(selfId)
+                && !map.getNode(selfId).hasRestartedSince(current);
+        Map<SourceKey, NodeInfo> peers = new HashMap<>();
+        for (NodeInfo node : sourceNodes) {
+            if (node.id() == selfId) {
+                continue;
+            }
+            if (!isDeferred()) {
+                peers.put(new SourceKey(node.id(), false), node);
+            }
+            if ((isDeferred() || (followsMembers && current.contains(node.id())))
+                    && TailStarts.isTailSource(assignment, node.id())) {
+                peers.put(new SourceKey(node.id(), true), node);
+            }
         }
+        sources.entrySet().removeIf(entry -> {
+            NodeInfo peer = peers.get(entry.getKey());
+            return peer == null || peer.incarnation() != entry.getValue().incarnation;
+        });
+        peers.forEach((key, peer) -> {
+            Source source = sources.computeIfAbsent(key, _ -> new Source(this, peer, key.isTail()));
+            source.needsPull |= roundEpoch != 0 && !source.isTail;
+        });
     }
 
     void cancel() {
@@ -198,11 +238,6 @@ final class PartitionSync {
         return sources.values();
     }
 
-    @Nullable
-    Source findSource(int nodeId) {
-        return sources.get(nodeId);
-    }
-
     boolean isDeferred() {
         return assignment.isDeferred(selfId);
     }
@@ -219,7 +254,7 @@ final class PartitionSync {
     /** Whether the cursor into the log of {@code nodeId} is still of use. */
     boolean needsCursor(int nodeId) {
         return assignment.isAssignedTo(nodeId)
-                || sources.containsKey(nodeId)
+                || sources.containsKey(new SourceKey(nodeId, isDeferred()))
                 || TailStarts.isActiveCursor(assignment, nodeId);
     }
 

@@ -3,14 +3,15 @@ package io.epochstore.node.sync;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.node.membership.NodeContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * For each assigned node that is no full holder, where this node's log ended when it learned of that node. A substitute pulls the log
- * from there. The positions are stored as cursors with negative source IDs, so that they survive a restart.
+ * For each substitute and each assigned node that is catching up, where this node's log ended when it learned of that node, which pulls
+ * the tail from there. A substitute's position is stored as a cursor with a negative source ID, so that it survives a restart.
  */
 final class TailStarts {
     /** Stands for the start of an empty log, since {@link LogPosition#START} means no cursor. No entry has this position. */
@@ -49,7 +50,7 @@ final class TailStarts {
             Assignment assignment = map.getAssignment(partition);
             for (int nodeId : assignment.isSettled() ? List.<Integer>of() : assignment.listAssignedNodeIds()) {
                 var follower = new Follower(partition, nodeId);
-                if (!assignment.isDeferred(nodeId) && !assignment.isFullHolder(nodeId)) {
+                if (!assignment.isDeferred(nodeId) && !CopyRule.holdsEndedSets(map, assignment, nodeId)) {
                     newPositions.put(follower, getStart(partition, nodeId));
                 } else if (assignment.isDeferred(nodeId)
                         && isTailSource(assignment, context.view().getSelf().id())) {
