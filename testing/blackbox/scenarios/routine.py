@@ -20,7 +20,7 @@ def rolling_patch_needs_no_operator(injector):
     request_directory.mkdir()
     command = f'touch {shlex.quote(str(request_directory))}/"$EPOCHSTORE_NODES"'
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        patch = executor.submit(injector.run_command, "node", "patch", "--command", command)
+        patch = executor.submit(injector.run_command, "node", "patch", "--no-reboot", "--command", command)
         for _ in injector.list_node_names():
             path = injector.expect("the patch reaches another node", lambda: next(request_directory.iterdir(), None))
             path.unlink()

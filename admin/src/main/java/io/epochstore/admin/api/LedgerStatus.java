@@ -3,6 +3,7 @@ package io.epochstore.admin.api;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public record LedgerStatus(@Nullable String leader, long term, long version, boo
      *
      * @param version its last known release; null, as are {@code minVersion} and {@code maxVersion}, if none is known
      * @param appliedIndex null if it is unreachable
+     * @param bootId of its machine; null if unknown
      */
     public record Member(
             String name,
@@ -27,7 +29,8 @@ public record LedgerStatus(@Nullable String leader, long term, long version, boo
             @Nullable String version,
             @Nullable Integer minVersion,
             @Nullable Integer maxVersion,
-            @Nullable Long appliedIndex) {
+            @Nullable Long appliedIndex,
+            @Nullable UUID bootId) {
         public @Nullable Role role() {
             return EnumNames.findConstant(Role.class, roleName);
         }

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the ledger members that share a machine with storage nodes, by host name or by IP address. */
+/** Finds the ledger members that share a machine with storage nodes, by boot ID, host name or IP address. */
 final class MemberLocations {
     private final Map<String, Set<String>> aliasesByHost = new HashMap<>();
     private final List<LedgerStatus.Member> members;
@@ -34,7 +34,8 @@ final class MemberLocations {
     /** A node's {@code host} is a label, which is not resolved. */
     private boolean sharesMachine(LedgerStatus.Member member, NodeStatus node) {
         Set<String> aliases = getAliases(URI.create(member.adminUrl()).getAuthority());
-        return aliases.contains(node.host().toLowerCase(Locale.ROOT))
+        return (member.bootId() != null && member.bootId().equals(node.bootId()))
+                || aliases.contains(node.host().toLowerCase(Locale.ROOT))
                 || !Collections.disjoint(aliases, getAliases(node.address()));
     }
 

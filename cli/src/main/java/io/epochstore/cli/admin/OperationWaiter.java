@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** Waits for operations and shows their progress. Neither a timeout nor Ctrl-C affects the operation. */
 final class OperationWaiter {
     /** Long enough to mean "no timeout". */
-    private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+    static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
 
     @Option(
             names = "--timeout",

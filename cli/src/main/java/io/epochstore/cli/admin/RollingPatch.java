@@ -15,6 +15,7 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.process.BootId;
+import io.epochstore.core.settings.Unit;
 import io.epochstore.core.version.ProcessVersion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
@@ -294,6 +296,7 @@ final class RollingPatch {
 
     /** Waits for the nodes in {@code maintainedNames}, or for the running ones of a target that has none of those. */
     private void waitForNodes(AdminClient client, List<PatchTarget> targets, Set<String> maintainedNames) {
+        long startNanos = System.nanoTime();
         Map<String, NodeStatus> oldNodesByName = new LinkedHashMap<>();
         for (PatchTarget target : targets) {
             boolean isMaintained = !Collections.disjoint(target.listNodeNames(), maintainedNames);
@@ -308,21 +311,56 @@ final class RollingPatch {
                 : "";
         waitForRestart(client, names + " to restart" + suffix, () -> {
             VersionCheck.checkNodes(client, names);
-            return client.listFreshNodes().stream()
-                            .filter(node -> {
-                                NodeStatus old = oldNodesByName.get(node.name());
-                                return old != null && hasRestarted(old, node);
-                            })
-                            .count()
-                    == names.size();
+            return testNodes(client, oldNodesByName, this::hasRestarted);
         });
+        if (!isRebootSkipped) {
+            waitForUnobservableReboots(client, oldNodesByName, startNanos);
+        }
+    }
+
+    /**
+     * Without a boot ID to wait for, a restart may precede a reboot that the script has scheduled. Such nodes stay in
+     * maintenance for all the time that a host has for its reboot, unless a new boot ID appears anyway.
+     */
+    private void waitForUnobservableReboots(
+            AdminClient client, Map<String, NodeStatus> oldNodesByName, long startNanos) {
+        long timeoutNanos = getRestartTimeout().toNanos();
+        String description =
+                "%s for a possible reboot of %s, which no boot ID shows (use --no-reboot for a command that does not reboot)"
+                        .formatted(Unit.DURATION.formatValue(timeoutNanos), oldNodesByName.keySet());
+        if (!oldNodesByName.values().stream().allMatch(this::expectsReboot)) {
+            OperationWaiter.waitUntil(
+                    client,
+                    description,
+                    OperationWaiter.MAX_TIMEOUT,
+                    () -> System.nanoTime() - startNanos >= timeoutNanos
+                            || testNodes(client, oldNodesByName, RollingPatch::hasRebooted));
+        }
+    }
+
+    /** Whether {@code condition} holds between each of the old nodes and its present status. */
+    private static boolean testNodes(
+            AdminClient client, Map<String, NodeStatus> oldNodesByName, BiPredicate<NodeStatus, NodeStatus> condition) {
+        return client.listFreshNodes().stream()
+                        .filter(node -> {
+                            NodeStatus old = oldNodesByName.get(node.name());
+                            return old != null && condition.test(old, node);
+                        })
+                        .count()
+                == oldNodesByName.size();
     }
 
     /** A script can restart a node before the reboot that it has scheduled, so only a new boot ID shows that reboot. */
     private boolean hasRestarted(NodeStatus old, NodeStatus node) {
-        UUID bootId = node.bootId();
-        return node.incarnation() > old.incarnation()
-                && (!expectsReboot(old) || (bootId != null && !bootId.equals(old.bootId())));
+        return node.incarnation() > old.incarnation() && (!expectsReboot(old) || hasRebooted(old, node));
+    }
+
+    private static boolean hasRebooted(NodeStatus old, NodeStatus node) {
+        return old.bootId() != null && node.bootId() != null && !node.bootId().equals(old.bootId());
+    }
+
+    private Duration getRestartTimeout() {
+        return Collections.min(List.of(restartTimeout, waiter.timeout));
     }
 
     /** This process would not outlast a reboot of its own machine, which runs the nodes of a local cluster. */
@@ -334,8 +372,7 @@ final class RollingPatch {
     /** A process that cannot run the committed version exits, often before it has reached the ledger. */
     private void waitForRestart(AdminClient client, String description, BooleanSupplier condition) {
         try {
-            OperationWaiter.waitUntil(
-                    client, description, Collections.min(List.of(restartTimeout, waiter.timeout)), condition);
+            OperationWaiter.waitUntil(client, description, getRestartTimeout(), condition);
         } catch (WaitTimeoutException e) {
             throw new CommandException(
                     ExitCode.TIMEOUT,

@@ -2,11 +2,16 @@ package io.epochstore.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.process.BootId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +128,36 @@ class HostCommandsTest {
         assertThat(firstNode.get("incarnation").asInt()).isEqualTo(expectsReboot ? 2 : 1);
     }
 
+    @Test
+    void patchRecognizesTheHostOfAMemberByItsBootId() {
+        api.setState("node-1", "RETIRED");
+        api.putNode("node-2", 2, "ACTIVE").put("boot_id", ScriptedAdminApi.SECOND_MEMBER_BOOT_ID);
+        api.firstMemberRole = "unreachable";
+
+        assertThat(runPatch("--restart-timeout=100ms")).isEqualTo(5);
+
+        assertThat(runLog).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no boot ID", "own boot ID", "--per-node"})
+    void patchWithoutEvidenceOfARebootKeepsTheMaintenanceForTheRestartTimeout(String situation) {
+        boolean isPerNode = situation.equals("--per-node");
+        if (!situation.equals("no boot ID")) {
+            firstNode.put("boot_id", String.valueOf(isPerNode ? UUID.randomUUID() : BootId.CURRENT));
+        }
+        Map<String, Long> nanosByEvent = new ConcurrentHashMap<>();
+        api.eventListener = event -> {
+            nanosByEvent.put(event, System.nanoTime());
+            firstNode.put("incarnation", Files.exists(runLog) ? 1 : 0);
+        };
+
+        assertThat(runPatch("--restart-timeout=2s", "--per-node=" + isPerNode)).isZero();
+
+        assertThat(Duration.ofNanos(nanosByEvent.get("resume node-1") - nanosByEvent.get("maintenance node-1")))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+    }
+
     private void runAtEvent(String expectedEvent, Runnable action) {
         api.eventListener = event -> {
             if (event.equals(expectedEvent)) {
@@ -131,7 +166,10 @@ class HostCommandsTest {
         };
     }
 
-    private int runPatch(String option) {
-        return api.runNodeCommand("patch", option, "--timeout=30s", "--command=echo $EPOCHSTORE_NODES >>" + runLog);
+    private int runPatch(String... options) {
+        return api.runNodeCommand(Stream.concat(
+                        Stream.of("patch", "--timeout=30s", "--command=echo $EPOCHSTORE_NODES >>" + runLog),
+                        Stream.of(options))
+                .toArray(String[]::new));
     }
 }

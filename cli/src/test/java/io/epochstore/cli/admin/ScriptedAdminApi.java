@@ -20,6 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** An admin API whose operations are done at once. ledger-1 shares its address with the nodes of host-1. */
 final class ScriptedAdminApi implements AutoCloseable {
+    static final String SECOND_MEMBER_BOOT_ID = "00000000-0000-0000-0000-000000000099";
+
     /** Each has the form {@code drain node-1 node-2}. */
     final List<String> operations = new CopyOnWriteArrayList<>();
 
@@ -27,6 +29,7 @@ final class ScriptedAdminApi implements AutoCloseable {
     volatile Consumer<String> eventListener = _ -> {};
 
     volatile boolean isStale;
+    volatile String firstMemberRole = "leader";
     volatile String secondMemberRole = "follower";
 
     private final Map<String, ObjectNode> nodesByName = new ConcurrentSkipListMap<>();
@@ -91,12 +94,14 @@ final class ScriptedAdminApi implements AutoCloseable {
                                                 "admin_url",
                                                 "http://localhost:7400",
                                                 "role",
-                                                "leader"),
+                                                firstMemberRole),
                                         Map.of(
                                                 "name",
                                                 "ledger-2",
                                                 "admin_url",
                                                 "http://127.0.0.99:7400",
+                                                "boot_id",
+                                                SECOND_MEMBER_BOOT_ID,
                                                 "role",
                                                 secondMemberRole)));
                     default ->

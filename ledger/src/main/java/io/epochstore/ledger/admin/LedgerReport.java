@@ -52,7 +52,8 @@ final class LedgerReport {
                     version.map(ProcessVersion::release).orElse(null),
                     version.map(ProcessVersion::minVersion).orElse(null),
                     version.map(ProcessVersion::maxVersion).orElse(null),
-                    status.map(MemberStatus::appliedIndex).orElse(null)));
+                    status.map(MemberStatus::appliedIndex).orElse(null),
+                    status.map(MemberStatus::bootId).orElse(null)));
         }
         VoterSet voterSet = own.voterSet();
         return new LedgerStatus(

@@ -1,7 +1,9 @@
 package io.epochstore.ledger.raft.rpc;
 
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.message.CredentialStatus;
+import io.epochstore.core.process.BootId;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
 import java.util.UUID;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderName null if it knows no leader
  * @param isCaughtUp whether it is a voter that has applied an entry committed after its start
  * @param credentials null without TLS
+ * @param bootId of the member's machine, or null if that has none
  */
 @Tag(4)
 public record MemberStatus(
@@ -29,8 +32,39 @@ public record MemberStatus(
         boolean isLeader,
         @Nullable String leaderName,
         boolean isCaughtUp,
-        @Nullable CredentialStatus credentials)
+        @Nullable CredentialStatus credentials,
+        @Since(3) @Nullable UUID bootId)
         implements MemberReply {
+    /** Creates the status of a member on this machine. */
+    public MemberStatus(
+            Voter voter,
+            UUID startId,
+            ProcessVersion version,
+            VoterSet voterSet,
+            long term,
+            EntryId lastEntry,
+            long appliedIndex,
+            long earlierAppliedIndex,
+            boolean isLeader,
+            @Nullable String leaderName,
+            boolean isCaughtUp,
+            @Nullable CredentialStatus credentials) {
+        this(
+                voter,
+                startId,
+                version,
+                voterSet,
+                term,
+                lastEntry,
+                appliedIndex,
+                earlierAppliedIndex,
+                isLeader,
+                leaderName,
+                isCaughtUp,
+                credentials,
+                BootId.CURRENT);
+    }
+
     /** Whether this member has yet to apply an entry that one of {@code statuses} applied at least 5 s ago. */
     public boolean isLagging(Collection<MemberStatus> statuses) {
         return statuses.stream().anyMatch(status -> status.earlierAppliedIndex > appliedIndex);

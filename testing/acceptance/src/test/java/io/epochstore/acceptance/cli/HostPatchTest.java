@@ -53,7 +53,12 @@ class HostPatchTest {
         assertThat(directory.resolve("runs")).doesNotExist();
 
         Process patch = startCli(
-                "patch.log", "node", "patch", "disk-a", "--command=echo $EPOCHSTORE_HOST $EPOCHSTORE_NODES >>runs");
+                "patch.log",
+                "node",
+                "patch",
+                "disk-a",
+                "--no-reboot",
+                "--command=echo $EPOCHSTORE_HOST $EPOCHSTORE_NODES >>runs");
         Polling.waitUntil(
                 "the patch to wait for the restart",
                 ClusterFixture.TIMEOUT,

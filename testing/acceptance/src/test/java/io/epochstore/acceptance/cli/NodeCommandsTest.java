@@ -76,7 +76,14 @@ class NodeCommandsTest {
         String restart = Commands.createCli("cluster", "restart").command().stream()
                 .collect(Collectors.joining("' '", "'", "' \"$EPOCHSTORE_NODES\""));
 
-        fixture.runCli("node", "patch", "--batch-size", 2, "--command", restart + " && echo $EPOCHSTORE_RACK >>patched")
+        fixture.runCli(
+                        "node",
+                        "patch",
+                        "--no-reboot",
+                        "--batch-size",
+                        2,
+                        "--command",
+                        restart + " && echo $EPOCHSTORE_RACK >>patched")
                 .assertSuccess();
 
         assertThat(Files.readAllLines(fixture.getScratchDirectory().resolve("patched")))

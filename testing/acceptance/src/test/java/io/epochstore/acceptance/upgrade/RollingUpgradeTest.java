@@ -139,7 +139,8 @@ class RollingUpgradeTest {
     private void patchNodes(String classPath) {
         String script = Commands.createCli("cluster", "restart").command().stream()
                 .collect(Collectors.joining("' '", "'", "' $EPOCHSTORE_NODES"));
-        runCli(classPath, "node", "patch", "--per-node", "--command", script).assertSuccess();
+        runCli(classPath, "node", "patch", "--per-node", "--no-reboot", "--command", script)
+                .assertSuccess();
     }
 
     private CommandResult runCli(String classPath, Object... arguments) {
