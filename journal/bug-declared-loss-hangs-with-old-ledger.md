@@ -1,12 +1,15 @@
-# A declaration hangs with upgraded nodes and a ledger of 0.2.0 (open)
+# A declaration hung with upgraded nodes and a ledger of 0.2.0
 
 An independent model-run test of the store found it before release 0.3.0.
 
-**Symptom.** While a drained node is stopped, the `declare-loss` that `status` advises stays `running` without a blocker, and misses stay 503.
+**Symptom.** While a drained node was stopped, the `declare-loss` that `status` advised stayed `running` without a blocker, and misses stayed 503.
 
 **Cause.** Since the fix of `declared-loss-skips-drained-holder`, nodes wait for every former holder that is not declared lost. A leader of 0.2.0 does not know that.
 
-**Not fixed.** That leader cannot be changed, and applying the rule only from version 3 would bring back a false "not found" until the commit. The upgrade
-steps put the ledger first. Upgrading it, or starting the drained node, should end the wait; neither was tried.
+**Fix.** Below version 3, nodes omit an absent former holder if at most one member of the set is lost, as release 0.2.0 does. It counts as a copy only of
+blobs that both remaining members have too. Omitting it always would bring back the false "not found" until the commit.
 
-**Test.** It is expected to fail: `bin/reproduce declared-loss-hangs-with-old-ledger` shows it on real processes.
+**Cost.** With two or more lost members the wait remains, since the drained node may have the last copies, and a leader of 0.2.0 still does not name that node.
+That leader cannot be changed.
+
+**Test.** `CoverRuleTest.version2OmitsAnAbsentFormerHolderOnlyWhileTwoMembersRemain`, and `bin/reproduce declared-loss-hangs-with-old-ledger`.

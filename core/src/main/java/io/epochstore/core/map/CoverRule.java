@@ -70,7 +70,7 @@ public final class CoverRule {
         if (countEntriesPastEnd(assignment.syncedEpochs(), set, group) > 0) {
             return Clause.SYNCED_NODE;
         }
-        return hasAllSurvivors && isLossDeclared && hasFormerHolders(map, assignment, group)
+        return hasAllSurvivors && isLossDeclared && hasFormerHolders(map, assignment, lostCount, group)
                 ? Clause.DECLARED_LOSS
                 : null;
     }
@@ -95,9 +95,15 @@ public final class CoverRule {
         return count;
     }
 
-    /** A declaration gives up only the copies of the nodes that it names. */
-    private static boolean hasFormerHolders(ClusterMap map, Assignment assignment, IntPredicate group) {
+    /**
+     * A declaration gives up only the copies of the nodes that it names. A leader of version 2 does not report the wait for an
+     * absent former holder, so that version omits it while two members remain, which have the settled blobs too.
+     */
+    private static boolean hasFormerHolders(ClusterMap map, Assignment assignment, int lostCount, IntPredicate group) {
+        boolean canOmitAbsent = !map.hasVersion3Rules() && lostCount <= 1;
         return assignment.formerHolderIds().stream()
-                .allMatch(id -> group.test(id) || map.getNode(id).isLossDeclared());
+                .allMatch(id -> group.test(id)
+                        || map.getNode(id).isLossDeclared()
+                        || (canOmitAbsent && map.getNode(id).health() != NodeHealth.UP));
     }
 }

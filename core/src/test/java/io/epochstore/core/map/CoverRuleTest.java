@@ -89,6 +89,31 @@ class CoverRuleTest {
     }
 
     @Test
+    void version2OmitsAnAbsentFormerHolderOnlyWhileTwoMembersRemain() {
+        Assignment withFormerHolder = extendAssignment(List.of(), List.of(6));
+        NodeInfo holder = createNode(6, 1, 1, NodeHealth.DOWN);
+        ClusterMap oneLost = createMap(createDeclaredNode(1), createNode(2, 12, 1, NodeHealth.UP), holder);
+        ClusterMap twoLost = createMap(createDeclaredNode(1), createDeclaredNode(2), holder);
+
+        assertThat(findClause(convertToVersion2(oneLost), withFormerHolder, 2, 3))
+                .isEqualTo(Clause.DECLARED_LOSS);
+        assertThat(findClause(oneLost, withFormerHolder, 2, 3)).isNull();
+        assertThat(findClause(convertToVersion2(twoLost), withFormerHolder, 3)).isNull();
+    }
+
+    private static ClusterMap convertToVersion2(ClusterMap map) {
+        return new ClusterMap(
+                map.clusterId(),
+                map.epoch(),
+                map.partitionBits(),
+                map.settings(),
+                map.nodes(),
+                map.assignments(),
+                map.lostDigests(),
+                2);
+    }
+
+    @Test
     void memberWithMissingRecordsIsLostAndMustAnswer() {
         ClusterMap map = createMap(createNode(1, 7, 1, NodeHealth.UP), createNode(2, 7, 1, NodeHealth.UP));
         ClusterMap mapWithEmptyDisk = createMap(map.getNode(1), createNode(2, 7, 7, NodeHealth.UP));
