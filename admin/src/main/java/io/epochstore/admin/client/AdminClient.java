@@ -105,11 +105,20 @@ public final class AdminClient implements AutoCloseable {
 
     /** Like {@link #listNodes}, but throws {@link AdminException#NO_QUORUM} if the answer stays stale. */
     public List<NodeStatus> requireFreshNodes() {
+        return requireFreshValue(AdminRoute.NODES).nodes();
+    }
+
+    /** Returns the newest first. Throws as {@link #requireFreshNodes} does. */
+    public List<OperationStatus> requireFreshOperations() {
+        return requireFreshValue(AdminRoute.OPERATIONS).operations();
+    }
+
+    private <T extends Record> T requireFreshValue(AdminRoute<T> route) {
         long startNanos = System.nanoTime();
-        AdminResponse<NodeList> response = sendRequest(AdminRoute.NODES);
+        AdminResponse<T> response = sendRequest(route);
         while (response.isStale() && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
             Polling.sleep(FailoverHttpClient.RETRY_INTERVAL);
-            response = sendRequest(AdminRoute.NODES);
+            response = sendRequest(route);
         }
         if (response.isStale()) {
             throw new AdminException(
@@ -117,7 +126,7 @@ public final class AdminClient implements AutoCloseable {
                     AdminException.NO_QUORUM,
                     "no reachable member has a majority of the ledger, so the nodes' states are unknown");
         }
-        return response.value().nodes();
+        return response.value();
     }
 
     /** Returns the storage nodes' RPC addresses from the first member that knows any, with or without a majority. */

@@ -154,7 +154,7 @@ public final class NodeCommand {
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
             List<NodeStatus> nodes = options.selection.hasGroups() ? client.requireFreshNodes() : List.of();
             List<String> names = type == OperationType.RESUME
-                    ? selectResumedNames(options, nodes)
+                    ? ResumeSelection.selectNames(client, options.selection, nodes, options.isMaintenanceOnly)
                     : options.selection.resolveNames(nodes, node -> isApplicable(type, node));
             boolean isGroupStop = type == OperationType.MAINTENANCE && options.selection.hasGroups();
             if (names.isEmpty() && digests.isEmpty()) {
@@ -199,31 +199,6 @@ public final class NodeCommand {
         }
     }
 
-    /** In a rack or host, a resume ends the maintenance, or the drains if there is none. It never cancels a retire. */
-    private static List<String> selectResumedNames(RequestOptions options, List<NodeStatus> nodes) {
-        NodeSelection selection = options.selection;
-        List<String> candidateNames = selection.resolveNames(nodes, node -> isApplicable(OperationType.RESUME, node));
-        boolean isMaintenanceOnly = options.isMaintenanceOnly
-                || nodes.stream().anyMatch(node -> isInMaintenance(node) && candidateNames.contains(node.name()));
-        List<String> names = selection.resolveNames(
-                nodes,
-                node -> isMaintenanceOnly
-                        ? isInMaintenance(node)
-                        : candidateNames.contains(node.name()) && !node.retiring());
-        List<String> skippedNames =
-                candidateNames.stream().filter(name -> !names.contains(name)).toList();
-        if (!skippedNames.isEmpty()) {
-            Output.printProgress(
-                    "the drain or retire of %s stays in force; to end it, resume them by name".formatted(skippedNames));
-        }
-        return names;
-    }
-
-    private static boolean isInMaintenance(NodeStatus node) {
-        NodeState state = node.state();
-        return state != null && state.isMaintenance();
-    }
-
     /**
      * Decides which nodes of a rack or host are meant. A node that is named is always sent to the ledger. A removal also
      * includes a node in a state that only a newer release has, since the operator may stop the whole rack afterwards.
@@ -234,7 +209,7 @@ public final class NodeCommand {
             case ADD -> state == NodeState.PENDING;
             case DRAIN -> state != NodeState.PENDING && state != NodeState.RETIRED;
             case MAINTENANCE -> state == null || state == NodeState.ACTIVE || state.isMaintenance();
-            case RESUME -> isInMaintenance(node) || state == NodeState.DRAINING || state == NodeState.DRAINED;
+            case RESUME -> ResumeSelection.isResumable(node);
             case RETIRE -> state != NodeState.RETIRED;
             case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
         };

@@ -73,6 +73,23 @@ class HostCommandsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repeatedResumeOfAHostEndsNoDrain(boolean isDrainedDuringMaintenance) {
+        api.putNode("node-2", 1, "DRAINED");
+        api.operations.add(isDrainedDuringMaintenance ? "maintenance node-1 node-2" : "drain node-2");
+        api.operations.add(isDrainedDuringMaintenance ? "drain node-2" : "maintenance node-1");
+        api.setState("node-1", "MAINTENANCE");
+
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isZero();
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isZero();
+        assertThat(api.operations).hasSize(3).endsWith("resume node-1");
+
+        api.operations.add("drain node-2");
+        assertThat(api.runNodeCommand("resume", "--host=host-1")).isZero();
+        assertThat(api.operations).endsWith("resume node-2");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"resume node-1", "maintenance node-2"})
     void patchIncludesNodesThatBecomeActiveMeanwhile(String event) {
         api.putNode("node-2", 2, "ACTIVE");

@@ -84,6 +84,14 @@ final class ScriptedAdminApi implements AutoCloseable {
                 switch (path) {
                     case "/v1/cluster" -> Map.of("cluster_version", 3);
                     case "/v1/nodes" -> Map.of("stale", isStale, "nodes", nodesByName.values());
+                    case "/v1/operations" ->
+                        request.has("type")
+                                ? describeOperation("add")
+                                : Map.of(
+                                        "operations",
+                                        operations.reversed().stream()
+                                                .map(ScriptedAdminApi::describeOperation)
+                                                .toList());
                     case "/v1/ledger/members" ->
                         Map.of(
                                 "members",
@@ -104,13 +112,27 @@ final class ScriptedAdminApi implements AutoCloseable {
                                                 SECOND_MEMBER_BOOT_ID,
                                                 "role",
                                                 secondMemberRole)));
-                    default ->
-                        Map.of("id", 1, "type", "add", "state", "done", "nodes", List.of(), "blockers", List.of());
+                    default -> describeOperation("add");
                 });
         try (exchange) {
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
         }
+    }
+
+    private static Map<String, Object> describeOperation(String operation) {
+        List<String> words = List.of(operation.split(" "));
+        return Map.of(
+                "id",
+                1,
+                "type",
+                words.getFirst(),
+                "state",
+                "done",
+                "nodes",
+                words.subList(1, words.size()),
+                "blockers",
+                List.of());
     }
 
     private String applyOperation(JsonNode request) {
