@@ -3,7 +3,6 @@ package io.epochstore.ledger.planner;
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.state.Move;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,9 +22,6 @@ import java.util.stream.IntStream;
  * whose homes all serve are moved.
  */
 final class Balancer {
-    /** A node receives only while this fraction of its usable space stays free, twice that at which it is nearly full. */
-    private static final double RESERVE_FRACTION = 0.1;
-
     /** Selects the pairs of nodes between which a slot may move. */
     private interface PairFilter {
         boolean permitsMove(int donorId, int receiverId);
@@ -152,7 +148,7 @@ final class Balancer {
 
     /** Returns whether one of the donor's partitions suits the receiver. */
     private boolean takeSlot(int receiverId, int donorId, List<Integer> partitions) {
-        double spareBytes = getSpareBytes(receiverId);
+        double spareBytes = layout.getSpareBytes(receiverId);
         int offset = partitions.isEmpty() ? 0 : random.nextInt(partitions.size());
         for (int index = 0; index < partitions.size(); index++) {
             int partition = partitions.get((offset + index) % partitions.size());
@@ -185,12 +181,7 @@ final class Balancer {
     }
 
     private boolean acceptsPartitions(int nodeId) {
-        return !layout.getState().getNodeRecord(nodeId).isFillCancelled() && getSpareBytes(nodeId) > 0;
-    }
-
-    private double getSpareBytes(int nodeId) {
-        NodeStatistics statistics = layout.getObservation().getNode(nodeId).getStatistics();
-        return layout.getFreeBytes(nodeId) - RESERVE_FRACTION * statistics.getUsableBytes();
+        return !layout.getState().getNodeRecord(nodeId).isFillCancelled() && layout.getSpareBytes(nodeId) > 0;
     }
 
     /** A node that may be below its target, and the donors that have no partition for it. */

@@ -20,6 +20,9 @@ public final class Layout {
     /** The imbalance that is left alone. It is below the promised 5%, and large enough to keep data from drifting. */
     private static final double BALANCE_TOLERANCE = 0.03;
 
+    /** A node receives only while this fraction of its usable space stays free, twice that at which it is nearly full. */
+    private static final double RESERVE_FRACTION = 0.1;
+
     private final LedgerState state;
     private final ClusterObservation observation;
     private final Topology topology;
@@ -32,6 +35,7 @@ public final class Layout {
     private final int[] homeCounts;
     private final int[] substituteCounts;
     private final int[] incomingCounts;
+    private final int[] originCounts;
     private final long[] freeBytes;
     private final BitSet liveIds = new BitSet();
     private final BitSet silentIds = new BitSet();
@@ -39,6 +43,9 @@ public final class Layout {
     private final BitSet availableIds = new BitSet();
     private final BitSet fullIds = new BitSet();
     private final BitSet spacelessIds = new BitSet();
+
+    /** The nodes that would exceed their tolerance if all slots whose origin they are returned to them. */
+    private final BitSet oversubscribedIds = new BitSet();
 
     public Layout(LedgerState state, ClusterObservation observation) {
         this.state = state;
@@ -53,6 +60,7 @@ public final class Layout {
 
         substituteCounts = new int[size];
         incomingCounts = new int[size];
+        originCounts = new int[size];
         freeBytes = new long[size];
         for (NodeInfo node : map.nodes()) {
             NodeObservation observed = observation.getNode(node.id());
@@ -69,6 +77,9 @@ public final class Layout {
             silentIds.clear();
         }
         state.partitionIndex().streamIrregular().forEach(this::countPartition);
+        for (NodeInfo node : map.nodes()) {
+            oversubscribedIds.set(node.id(), getSurplus(node.id()) + originCounts[node.id()] > getTolerance(node.id()));
+        }
     }
 
     private void countPartition(int partition) {
@@ -77,6 +88,7 @@ public final class Layout {
             int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
             int memberId = assignment.current().getNodeId(slot);
             setHome(partition, slot, homeId);
+            originCounts[state.partitionRecords().get(partition).originIds().get(slot)]++;
             if (memberId != homeId) {
                 addSubstitute(memberId);
             }
@@ -114,10 +126,10 @@ public final class Layout {
         return Math.max(1, BALANCE_TOLERANCE * getTargetLoad(nodeId));
     }
 
-    /** Returns the slot's origin if it is back in service and fits next to the other homes, else {@code NO_NODE}. */
+    /** Returns the slot's origin if it is back in service, has room and fits next to the other homes, else {@code NO_NODE}. */
     public int findRestorableOrigin(int partition, int slot) {
         int originId = findReturnedOrigin(partition, slot);
-        if (originId == NO_NODE) {
+        if (originId == NO_NODE || !canTakeBack(partition, originId)) {
             return NO_NODE;
         }
         int peerId0 = getHomeAfterRestore(partition, getOtherSlot(slot, 0));
@@ -125,6 +137,24 @@ public final class Layout {
         boolean fits = topology.computePenalty(originId, peerId0, peerId1)
                 <= topology.computePenalty(getHomeId(partition, slot), peerId0, peerId1);
         return fits ? originId : NO_NODE;
+    }
+
+    /** An origin that must copy the whole partition is limited as in rebalancing, since it may have a smaller disk. */
+    private boolean canTakeBack(int partition, int originId) {
+        Assignment assignment = getAssignment(partition);
+        if (assignment.isFullHolder(originId)
+                || assignment.formerHolderIds().contains(originId)
+                || !observation.isResponsive(originId)) {
+            return true;
+        }
+        return getPartitionBytes(partition) < getSpareBytes(originId)
+                && (!oversubscribedIds.get(originId) || getSurplus(originId) <= -1);
+    }
+
+    /** Returns the bytes that the node can receive before less than {@link #RESERVE_FRACTION} of its space is free. */
+    double getSpareBytes(int nodeId) {
+        return freeBytes[nodeId]
+                - RESERVE_FRACTION * observation.getNode(nodeId).getStatistics().getUsableBytes();
     }
 
     /** Whether some available node that the partition does not use has space for it. */
@@ -239,11 +269,6 @@ public final class Layout {
 
     boolean hasWaveCapacity(int nodeId) {
         return incomingCounts[nodeId] < maxIncomingCount;
-    }
-
-    /** Returns the node's free space after the copies that it has been ordered to make. */
-    long getFreeBytes(int nodeId) {
-        return freeBytes[nodeId];
     }
 
     long getPartitionBytes(int partition) {

@@ -2,7 +2,10 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import java.util.ArrayList;
@@ -16,12 +19,14 @@ final class Relocation {
     private final Layout layout;
     private final NodeSelector selector;
     private final PlanBuilder plan;
+    private final List<Integer> pausedIds;
     private boolean hasRelocations;
 
     Relocation(Layout layout, NodeSelector selector, PlanBuilder plan) {
         this.layout = layout;
         this.selector = selector;
         this.plan = plan;
+        pausedIds = listPausedIds();
     }
 
     /** Returns whether a slot changes its home, in this plan or a later one. */
@@ -79,8 +84,27 @@ final class Relocation {
         LedgerState state = layout.getState();
         if (state.isLost(state.map().getNode(vacancy.oldHomeId()))) {
             plan.addMove(Move.Kind.EVACUATE, partition, slot, newHomeId);
-        } else {
+        } else if (!awaitsBetterHome(partition, slot, newHomeId)) {
             plan.addMoveInWave(Move.Kind.EVACUATE, partition, slot, newHomeId);
         }
+    }
+
+    /** Whether a node in a better rack or host may only be paused. A drain can wait for it, for up to {@code down_timeout}. */
+    private boolean awaitsBetterHome(int partition, int slot, int newHomeId) {
+        int penalty = layout.computeHomePenalty(partition, slot, newHomeId);
+        return pausedIds.stream()
+                .anyMatch(id ->
+                        layout.computeHomePenalty(partition, slot, id) < penalty && layout.canReceive(partition, id));
+    }
+
+    private List<Integer> listPausedIds() {
+        ClusterMap map = layout.getState().map();
+        long downTimeoutNanos = map.settings().getValue(Setting.DOWN_TIMEOUT);
+        return map.nodes().stream()
+                .filter(NodeInfo::canJoinSet)
+                .map(NodeInfo::id)
+                .filter(id -> !layout.isAvailable(id)
+                        && layout.getObservation().getNode(id).heartbeatAgeNanos() < downTimeoutNanos)
+                .toList();
     }
 }

@@ -21,6 +21,21 @@ class RackCheckTest {
         assertThat(check.advice()).contains(expectedAdvice);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "20, true"})
+    void drainWaitsForASilentNodeOfItsRackForAtMostDownTimeout(int silentSeconds, boolean expectsSharedRack) {
+        CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
+        fixture.nodes.get("node-4").reachesLedger = false;
+        fixture.runSeconds(2.5);
+
+        fixture.submitOperation(OperationType.DRAIN, false, "node-1");
+        fixture.runSeconds(silentSeconds);
+
+        assertThat(fixture.listCheckCodes().contains("SHARED_RACK")).isEqualTo(expectsSharedRack);
+        fixture.nodes.get("node-4").reachesLedger = true;
+        fixture.runUntil(() -> fixture.getState().listActiveOperations().isEmpty(), 5);
+    }
+
     @Test
     void warnsWhileTheThirdRackIsDrained() {
         CoordinatorFixture fixture = new CoordinatorFixture(6, 3);

@@ -3,6 +3,9 @@ package io.epochstore.ledger.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.Collections;
 import java.util.List;
@@ -75,6 +78,26 @@ class ReplacedDiskTest {
 
         assertThat(fixture.isSettled()).isTrue();
         assertThat(fixture.getMinLiveCopies()).isEqualTo(3);
+    }
+
+    /** The disk holds 64 of the 192 former partitions. Its configured capacity is either its size, or the former one. */
+    @ParameterizedTest(name = "capacityGib={0}")
+    @CsvSource({"64, 16", "1024, 57"})
+    void resumeFillsASmallerDiskOnlyToItsTargetAndTo90Percent(long capacityGib, int maxLoad) {
+        LedgerFixture fixture = createCluster(4, 4);
+        fixture.runOperation(OperationType.DRAIN, VICTIM);
+        NodeProfile profile = LedgerFixture.createProfile(VICTIM, "rack-0", "host-0", capacityGib << 30);
+        fixture.registerNode(new LedgerRequest.Register(
+                LedgerFixture.CLUSTER_ID, profile, fixture.createId(), fixture.createId(), 0));
+        fixture.submitOperation(OperationType.RESUME, VICTIM);
+
+        do {
+            fixture.freeBytesByName.put(VICTIM, (64L - fixture.getLoad(VICTIM)) << 30);
+            fixture.applyPlan();
+            assertThat(fixture.getLoad(VICTIM)).isLessThanOrEqualTo(maxLoad);
+        } while (fixture.syncNodes());
+
+        assertThat(fixture.getLoad(VICTIM)).isGreaterThanOrEqualTo(maxLoad - 1);
     }
 
     private static LedgerFixture createCluster(int nodeCount, int rackCount) {
