@@ -42,6 +42,10 @@ final class BackgroundSaver {
         this.listener = listener;
     }
 
+    long getSavedVersion() {
+        return savedVersion;
+    }
+
     boolean isSaved(long version) {
         return savedVersion >= version;
     }

@@ -131,6 +131,12 @@ public interface BlobStore {
      */
     void releasePartition(int partition);
 
+    /**
+     * As {@link #releasePartition}, but keeps the blobs whose {@link LogPosition#sequence} is above {@code lastSequence}, and
+     * their log positions. The log lists the released blobs until the release is durable.
+     */
+    void releaseLogPrefix(int partition, long lastSequence);
+
     /** Returns the partitions that have a blob or a cursor, in ascending order. */
     List<PartitionUsage> listPartitionUsage();
 

@@ -3,7 +3,7 @@ package io.epochstore.store;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces the steps of reclamation, and holds them back while a removal is not durable. A slow step shows that the disk is
+ * Spaces the steps of reclamation, and holds them back until the recovered state is durable. A slow step shows that the disk is
  * busy, or that freeing blocks is costly on it, so the pause grows with the step's duration.
  */
 final class ReclaimPacer {
@@ -39,13 +39,18 @@ final class ReclaimPacer {
 
     /**
      * Ends the running step, and runs {@code step} after at least the time that {@code spentBytes} take at the policy's
-     * rate. When it runs, recovery would list no copy that the index does not. It never runs once the store has failed or
-     * is closing.
+     * rate. It never runs once the store has failed or is closing.
      */
     void scheduleStep(long spentBytes, Runnable step) {
         long bytesPerSecond = context.options().reclaimPolicy().bytesPerSecond();
         long pauseNanos = Math.max((long) (1e9 * spentBytes / bytesPerSecond), computeYieldNanos());
         context.loop().schedule(pauseNanos, () -> runStep(step));
+    }
+
+    /** Has the checkpoint saved, and runs {@code step} after a pause that limits the rate of such saves. */
+    void scheduleAfterSave(Runnable step) {
+        checkpointSaver.requestSave();
+        context.loop().schedule(RETRY_NANOS, () -> runStep(step));
     }
 
     /** Returns 0 on a nearly full disk, where writes need the space more than the disk's time. */
@@ -64,7 +69,8 @@ final class ReclaimPacer {
         if (context.tasks().checkWritable() != WriteResult.OK) {
             return;
         }
-        if (checkpointSaver.isSaved(context.index().getRemovalVersion())) {
+        // Version 0 is the index as recovery built it, without the copies that it found replaced, torn or released.
+        if (checkpointSaver.isSaved(0)) {
             stepStartNanos = context.loop().readNanos();
             step.run();
         } else {

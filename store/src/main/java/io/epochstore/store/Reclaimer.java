@@ -28,19 +28,24 @@ final class Reclaimer {
     /** Releases come in bursts. Waiting for the end of one avoids moving blobs that are about to be released. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A longer burst no longer postpones the cleanup of segments. */
+    private static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private static final long REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final double LOW_SPACE_COMPACTION_THRESHOLD = 0.04;
 
-    /** Removed copies whose space is not yet accounted as garbage. */
+    /** Removed copies whose space is not yet accounted as garbage. Recovery lists them until {@code version} is saved. */
     private static final class Removal {
         final IntFunction<@Nullable Copy> copies;
         final int length;
+        final long version;
         final Runnable onDone;
         int nextIndex;
 
-        Removal(IntFunction<@Nullable Copy> copies, int length, Runnable onDone) {
+        Removal(IntFunction<@Nullable Copy> copies, int length, long version, Runnable onDone) {
             this.copies = copies;
             this.length = length;
+            this.version = version;
             this.onDone = onDone;
         }
     }
@@ -48,29 +53,36 @@ final class Reclaimer {
     private final StoreContext context;
     private final CommitQueue commits;
     private final SegmentHandles handles;
+    private final BackgroundSaver checkpointSaver;
     private final ReclaimPacer pacer;
     private final Deque<Removal> removals = new ArrayDeque<>();
     private long removedBytes;
+    private long burstStartNanos;
     private long lastRemovalNanos;
     private long lastReviewNanos;
     private boolean isRunning;
 
-    Reclaimer(StoreContext context, CommitQueue commits, SegmentHandles handles, ReclaimPacer pacer) {
+    Reclaimer(StoreContext context, CommitQueue commits, SegmentHandles handles, BackgroundSaver checkpointSaver) {
         this.context = context;
         this.commits = commits;
         this.handles = handles;
-        this.pacer = pacer;
+        this.checkpointSaver = checkpointSaver;
+        pacer = new ReclaimPacer(context, checkpointSaver);
         lastRemovalNanos = context.loop().readNanos();
+        burstStartNanos = lastRemovalNanos;
         lastReviewNanos = lastRemovalNanos;
     }
 
     void addReleasedLog(PartitionLog log) {
-        addRemoval(new Removal(log::findCopyAt, log.getLength(), log::free), log.getByteCount());
+        addRemoval(log::findCopyAt, log.getLength(), log.getByteCount(), log::free);
+        extendBurst();
     }
 
-    void addRemovedCopies(List<Copy> copies) {
-        long byteCount = copies.stream().mapToLong(Copy::size).sum();
-        addRemoval(new Removal(copies::get, copies.size(), () -> {}), byteCount);
+    void addRemovedCopy(Copy copy) {
+        addRemoval(_ -> copy, 1, copy.size(), () -> {});
+        if (!copy.hasOwnFile()) {
+            extendBurst();
+        }
     }
 
     long computeReclaimableBytes() {
@@ -93,7 +105,7 @@ final class Reclaimer {
                     .forEach(context.segments()::markDirty);
         }
         Segment active = commits.findActiveSegment();
-        if (active != null && active.getGarbageBytes() > 0 && isQuiet() && needsSealing(active)) {
+        if (active != null && active.getGarbageBytes() > 0 && mayCleanSegments() && needsSealing(active)) {
             commits.sealActiveSegment();
         }
         if (!isRunning && (!removals.isEmpty() || context.segments().peekDirtySegment() != null)) {
@@ -102,18 +114,32 @@ final class Reclaimer {
         }
     }
 
-    private void addRemoval(Removal removal, long byteCount) {
-        removals.add(removal);
+    private void addRemoval(IntFunction<@Nullable Copy> copies, int length, long byteCount, Runnable onDone) {
+        removals.add(new Removal(copies, length, context.index().getRemovalVersion(), onDone));
         removedBytes += byteCount;
-        lastRemovalNanos = context.loop().readNanos();
+    }
+
+    private void extendBurst() {
+        long nowNanos = context.loop().readNanos();
+        if (nowNanos - lastRemovalNanos >= QUIET_NANOS) {
+            burstStartNanos = nowNanos;
+        }
+        lastRemovalNanos = nowNanos;
+    }
+
+    private boolean hasDurableRemoval() {
+        return !removals.isEmpty() && checkpointSaver.isSaved(removals.getFirst().version);
     }
 
     private void runJob() {
         Segment segment = context.segments().peekDirtySegment();
-        if (!removals.isEmpty()) {
+        if (hasDurableRemoval()) {
             processRemovals();
-        } else if (segment == null || (segment.liveBytes > 0 && !isQuiet())) {
-            isRunning = false;
+        } else if (segment == null || (segment.liveBytes > 0 && !mayCleanSegments())) {
+            isRunning = !removals.isEmpty();
+            if (isRunning) {
+                pacer.scheduleAfterSave(this::runJob);
+            }
         } else {
             context.segments().markClean(segment);
             if (!segment.isSealed || segment.hasUnreadPages) {
@@ -130,7 +156,7 @@ final class Reclaimer {
     private void processRemovals() {
         List<Copy> files = new ArrayList<>();
         int copyCount = 0;
-        while (!removals.isEmpty() && copyCount++ < MAX_STEP_COPIES && files.size() < MAX_STEP_FILES) {
+        while (hasDurableRemoval() && copyCount++ < MAX_STEP_COPIES && files.size() < MAX_STEP_FILES) {
             Removal removal = removals.getFirst();
             if (removal.nextIndex == removal.length) {
                 removals.removeFirst().onDone.run();
@@ -201,8 +227,11 @@ final class Reclaimer {
         });
     }
 
-    private boolean isQuiet() {
-        return context.space().isLow() || context.loop().readNanos() - lastRemovalNanos >= QUIET_NANOS;
+    private boolean mayCleanSegments() {
+        long nowNanos = context.loop().readNanos();
+        return context.space().isLow()
+                || nowNanos - lastRemovalNanos >= QUIET_NANOS
+                || nowNanos - burstStartNanos >= MAX_BURST_NANOS;
     }
 
     private boolean needsSealing(Segment active) {

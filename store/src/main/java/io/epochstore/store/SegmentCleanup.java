@@ -97,9 +97,8 @@ final class SegmentCleanup {
             return;
         }
         if (liveCopies.stream().mapToLong(Copy::getDiskBytes).sum() != segment.liveBytes) {
-            // Either the scan missed a live record, which a hole would destroy, or one was removed meanwhile. The
-            // removal
-            // or the repair of that record marks the segment dirty again.
+            // The scan missed a live record, or a removal may not be durable yet. A hole would destroy that record.
+            // Its removal or repair marks the segment dirty again.
             onDone.run();
             return;
         }

@@ -32,6 +32,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link BlobStore} of docs/storage.md: append-only segments, a file per large blob, and an index in memory. */
 public final class SegmentStore implements BlobStore {
@@ -94,7 +95,10 @@ public final class SegmentStore implements BlobStore {
         identitySaver = new IdentitySaver(context, storedIdentity);
         metadataSaver = new BackgroundSaver(context, metadataFile, 0, () -> metadataVersion, this::captureMetadata);
         commits = new CommitQueue(context, checkpointSaver, this::reclaimCopy);
-        checkpointSaver.setListener(commits::handleCheckpointResult);
+        checkpointSaver.setListener(result -> {
+            index.setSavedVersion(checkpointSaver.getSavedVersion());
+            commits.handleCheckpointResult(result);
+        });
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new SegmentHandles(context);
         verifier = new BlobVerifier(context, declarations);
@@ -107,7 +111,7 @@ public final class SegmentStore implements BlobStore {
         reader = new BlobReader(context, handles, verifier);
         duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
         lockRecord = new LockRecord(context);
-        reclaimer = new Reclaimer(context, commits, handles, new ReclaimPacer(context, checkpointSaver));
+        reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
         recovered.unindexedFiles().forEach(reclaimer::addReleasedLog);
     }
 
@@ -330,11 +334,12 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void releasePartition(int partition) {
-        PartitionLog log = index.releasePartition(partition);
-        if (log != null) {
-            reclaimer.addReleasedLog(log);
-            saveCheckpoint();
-        }
+        reclaimLog(index.releasePartition(partition));
+    }
+
+    @Override
+    public void releaseLogPrefix(int partition, long lastSequence) {
+        reclaimLog(index.releaseLogPrefix(partition, lastSequence));
     }
 
     @Override
@@ -441,7 +446,14 @@ public final class SegmentStore implements BlobStore {
     }
 
     private void reclaimCopy(Copy copy) {
-        reclaimer.addRemovedCopies(List.of(copy));
+        reclaimer.addRemovedCopy(copy);
+    }
+
+    private void reclaimLog(@Nullable PartitionLog released) {
+        if (released != null) {
+            reclaimer.addReleasedLog(released);
+            saveCheckpoint();
+        }
     }
 
     private void saveCheckpoint() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.LogPage;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.CommitRange;
 import io.epochstore.store.format.FileNames;
@@ -53,6 +54,7 @@ final class CrashModel {
     private final StoreFixture fixture;
     private final RandomGenerator random;
     private final boolean isDamageAllowed;
+    private final boolean releasesPrefixes;
     private final List<PartitionModel> partitions = Stream.generate(PartitionModel::new)
             .limit(StoreFixture.PARTITION_COUNT)
             .toList();
@@ -61,8 +63,9 @@ final class CrashModel {
     /** The blobs that each cursor has passed, by the cursor's sequence minus one. */
     private final List<List<Digest>> passedByCursor = new ArrayList<>();
 
-    CrashModel(long seed, boolean isDamageAllowed) {
+    CrashModel(long seed, boolean isDamageAllowed, boolean releasesPrefixes) {
         this.isDamageAllowed = isDamageAllowed;
+        this.releasesPrefixes = releasesPrefixes;
         ReclaimPolicy policy = List.of(
                         new ReclaimPolicy(32, 0.3, 1 << 20),
                         new ReclaimPolicy(0, 0.1, 1 << 20),
@@ -133,13 +136,19 @@ final class CrashModel {
     private void recordPositions(int partitionId) {
         List<Digest> indexed = fixture.listLog(partitionId, LogPosition.START);
         pulls.add(new Pull(partitionId, fixture.store.getLogEnd(partitionId), new HashSet<>(indexed)));
-        passedByCursor.add(indexed);
+        passedByCursor.add(indexed.stream()
+                .filter(digest -> !releasesPrefixes || fixture.store.getBlobSize(digest) >= 0)
+                .toList());
         fixture.store.setCursor(partitionId, 1, new LogPosition(1, passedByCursor.size()));
     }
 
     private void releasePartition(int partitionId) {
         PartitionModel partition = partitions.get(partitionId);
-        if (partition.pendingCount == 0) {
+        if (partition.pendingCount == 0 && releasesPrefixes) {
+            LogPage prefix = fixture.store.readLog(partitionId, LogPosition.START, random.nextInt(1, 8));
+            fixture.store.releaseLogPrefix(partitionId, prefix.lastPosition().sequence());
+            prefix.entries().forEach(entry -> partition.acknowledged.remove(entry.digest()));
+        } else if (partition.pendingCount == 0) {
             fixture.store.releasePartition(partitionId);
             partition.released.addAll(partition.acknowledged.keySet());
             partition.acknowledged.clear();

@@ -51,6 +51,69 @@ final class ReclamationTest {
     }
 
     @Test
+    void releasedPrefixStaysReleasedAfterPowerLossAndKeepsLaterPositions() {
+        List<TestBlob> blobs = fixture.storeBlobs(400, SIZE);
+        fixture.saveCursors(new LogPosition(1, 1));
+        LogPage prefix = fixture.store.readLog(0, LogPosition.START, 60);
+        LogPage expectedLog = fixture.store.readLog(0, prefix.lastPosition(), 1000);
+        long initialBytes = fixture.disk.getAllocatedBytes();
+
+        fixture.store.releaseLogPrefix(0, prefix.lastPosition().sequence());
+        fixture.runForSeconds(30);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.readLog(0, LogPosition.START, 1000)).isEqualTo(expectedLog);
+        assertThat(fixture.store.getCursor(0, 1)).isEqualTo(LogPosition.START);
+        assertThat(blobs).filteredOn(fixture::isReadable).hasSize(340);
+        assertThat(fixture.disk.getAllocatedBytes()).isLessThan(initialBytes - 50 * SIZE);
+    }
+
+    @Test
+    void deletesReplacedFilesWhileDuplicateUploadsContinue() {
+        TestBlob blob = fixture.storeBlob(Limits.CHUNK_BYTES + 1);
+
+        for (int uploadCount = 0; uploadCount < 150; uploadCount++) {
+            assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+            assertThat(fixture.listFiles(".blob")).hasSizeLessThan(50);
+            fixture.scheduler.runFor(Duration.ofMillis(25));
+        }
+    }
+
+    @Test
+    void replacedLargeBlobsDoNotPostponeTheCleanupOfSegments() {
+        fixture.storeBlobs(400, SIZE);
+        long initialBytes = countSegmentBytes();
+        fixture.store.releasePartition(0);
+        TestBlob blob = TestBlob.createRandom(fixture.random, Limits.CHUNK_BYTES + 1);
+
+        for (int uploadCount = 0; uploadCount < 10; uploadCount++) {
+            fixture.writeBlob(blob);
+            fixture.runForSeconds(1);
+        }
+
+        assertThat(countSegmentBytes()).isLessThan(initialBytes * 85 / 100);
+    }
+
+    @Test
+    void continuousReleasesPostponeTheCleanupOfSegmentsOnlyForAWhile() {
+        fixture.storeBlobs(400, SIZE);
+        long initialBytes = countSegmentBytes();
+        fixture.store.releasePartition(0);
+
+        for (int releaseCount = 0; releaseCount < 15; releaseCount++) {
+            fixture.store.releaseLogPrefix(
+                    1,
+                    fixture.store
+                            .readLog(1, LogPosition.START, 1)
+                            .lastPosition()
+                            .sequence());
+            fixture.runForSeconds(2);
+        }
+
+        assertThat(countSegmentBytes()).isLessThan(initialBytes * 85 / 100);
+    }
+
+    @Test
     void rewritesLittleAfterSmallReleaseAndNothingAgainAfterRestart() {
         fixture.storeBlobs(400, SIZE);
         fixture.runForSeconds(2);
@@ -181,6 +244,13 @@ final class ReclamationTest {
         fixture.runForSeconds(30);
         assertThat(fixture.writeBlob(refused)).isEqualTo(WriteResult.OK);
         assertThat(fixture.store.getStatus().hasFailed()).isFalse();
+    }
+
+    private long countSegmentBytes() {
+        return fixture.disk.getAllocatedBytes()
+                - fixture.listFiles(".blob").stream()
+                        .mapToLong(_ -> RecordFormat.countDiskBytes(Limits.CHUNK_BYTES + 1))
+                        .sum();
     }
 
     private List<TestBlob> fillLargeSegment() {

@@ -16,12 +16,16 @@ import java.util.function.Consumer;
 
 /**
  * Has each member of one replica set confirm every page of this node's log of a partition (P10). Members and pages are
- * independent: one that fails is retried, and meanwhile the other members still receive the other blobs.
+ * independent: one that fails is retried, and meanwhile the other members still receive the other blobs. The
+ * pages that all members have confirmed are released as the check proceeds, so its cancellation loses little work.
  */
 final class ReleaseCheck {
     static final long TIMEOUT_NANOS = ReleaseConfirmer.MAX_RESPONSE_DELAY_NANOS + TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_SHIFT = 4;
+
+    /** A page ends with the blob that reaches this size. The lowest rate of a throttle verifies it in about a second. */
+    private static final long MAX_PAGE_BYTES = 4 << 20;
 
     /** What a check needs from the {@link Releaser}. */
     interface Owner {
@@ -41,6 +45,8 @@ final class ReleaseCheck {
     private final NodeContext context;
     private final Owner owner;
     private final long epoch;
+    private List<MemberPass> passes = List.of();
+    private long releasedSequence;
     private int confirmedMemberCount;
 
     /** Whether the check has been blocked, which may have lasted for days. Its earlier confirmations are then void. */
@@ -58,7 +64,32 @@ final class ReleaseCheck {
     void start() {
         confirmedMemberCount = 0;
         wasBlocked = false;
-        members.listNodeIds().forEach(memberId -> owner.submitTask(new MemberPass(memberId)::confirmNextPage));
+        passes = members.listNodeIds().stream().map(MemberPass::new).toList();
+        passes.forEach(pass -> owner.submitTask(pass::confirmNextPage));
+    }
+
+    /** Deletes the blobs before the first page that a member has yet to confirm. The check must be active. */
+    void releaseConfirmedPrefix() {
+        long lastSequence = passes.stream()
+                .flatMap(pass -> pass.unconfirmedPages.stream())
+                .mapToLong(start -> start.position().sequence())
+                .min()
+                .orElse(0);
+        if (!wasBlocked && lastSequence > releasedSequence) {
+            releasedSequence = lastSequence;
+            context.store().releaseLogPrefix(partition, lastSequence);
+        }
+    }
+
+    private LogPage readPage(LogPosition position) {
+        LogPage page = context.store().readLog(partition, position, LogServer.MAX_PAGE_ENTRIES);
+        int entryCount = 0;
+        for (long byteCount = 0;
+                byteCount < MAX_PAGE_BYTES && entryCount < page.entries().size();
+                entryCount++) {
+            byteCount += page.entries().get(entryCount).size();
+        }
+        return entryCount == page.entries().size() ? page : context.store().readLog(partition, position, entryCount);
     }
 
     private void recordConfirmedMember() {
@@ -76,7 +107,9 @@ final class ReleaseCheck {
 
     /** One member's progress through the log. */
     private final class MemberPass {
+        /** The first is the page of the request in progress, if there is one. */
         private final Deque<PageStart> unconfirmedPages = new ArrayDeque<>();
+
         private final int memberId;
         private int failureCount;
 
@@ -93,22 +126,23 @@ final class ReleaseCheck {
                     break;
                 }
                 // A retry reads its page again, since a declared loss may have removed the entry that blocked it.
-                LogPage page = context.store().readLog(partition, start.position(), LogServer.MAX_PAGE_ENTRIES);
+                LogPage page = readPage(start.position());
                 if (!page.isAtEnd() && !start.isRetry()) {
                     unconfirmedPages.addFirst(new PageStart(page.lastPosition(), false));
                 }
                 if (!page.entries().isEmpty()) {
-                    sendRequest(owner.createRequest(epoch, partition, page.entries()), start.position(), completion);
+                    unconfirmedPages.addFirst(start);
+                    sendRequest(owner.createRequest(epoch, partition, page.entries()), completion);
                     return;
                 }
             }
             completion.run();
         }
 
-        private void sendRequest(ConfirmHeld request, LogPosition position, Runnable completion) {
+        private void sendRequest(ConfirmHeld request, Runnable completion) {
             // A request that can only time out would keep the checks of other partitions waiting.
             if (!PeerHealth.isResponsive(context, memberId)) {
-                scheduleRetry(position, completion);
+                scheduleRetry(completion);
                 return;
             }
             NodeInfo member = context.view().getMap().getNode(memberId);
@@ -116,18 +150,20 @@ final class ReleaseCheck {
                 if (!owner.isActive(ReleaseCheck.this)) {
                     completion.run();
                 } else if (response instanceof Response.InProgress) {
-                    sendRequest(request, position, completion);
+                    sendRequest(request, completion);
                 } else if (response instanceof Response.Done) {
                     failureCount = 0;
+                    unconfirmedPages.removeFirst();
                     confirmNextPage(completion);
                 } else {
-                    scheduleRetry(position, completion);
+                    scheduleRetry(completion);
                 }
             });
         }
 
-        private void scheduleRetry(LogPosition position, Runnable completion) {
-            unconfirmedPages.addLast(new PageStart(position, true));
+        private void scheduleRetry(Runnable completion) {
+            unconfirmedPages.addLast(
+                    new PageStart(unconfirmedPages.removeFirst().position(), true));
             int shift = Math.min(failureCount++, MAX_BACKOFF_SHIFT);
             wasBlocked |= shift == MAX_BACKOFF_SHIFT;
             context.loop().schedule(MIN_RETRY_NANOS << shift, () -> owner.submitTask(this::confirmNextPage));

@@ -20,12 +20,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The holder's side of P10: decides which partitions to give up, runs a {@link ReleaseCheck} for each, and deletes those
- * that pass.
+ * The holder's side of P10: decides which partitions to give up, runs a {@link ReleaseCheck} for each, and deletes what
+ * has passed.
  */
 final class Releaser implements ReleaseCheck.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Releaser.class);
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Each release saves a checkpoint, and cancels the cleanup of the segments that it touches. */
+    private static final long PREFIX_RELEASE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int MAX_ACTIVE_TASKS = 3;
     private static final int MAX_ACTIVE_URGENT_TASKS = 24;
 
@@ -64,6 +68,10 @@ final class Releaser implements ReleaseCheck.Owner {
                 context.store().awaitWrites(this::scanPartitions);
             }
         });
+        context.loop()
+                .scheduleRepeating(
+                        PREFIX_RELEASE_INTERVAL_NANOS,
+                        () -> checks.values().forEach(ReleaseCheck::releaseConfirmedPrefix));
     }
 
     /** Releases every partition of a retired directory, which is served at {@code endpoint}. */

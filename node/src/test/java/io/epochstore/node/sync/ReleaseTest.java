@@ -32,6 +32,57 @@ class ReleaseTest extends SyncTestBase {
     }
 
     @Test
+    void releaseProgressesAlthoughNoReplicaSetLastsForAllOfIt() {
+        setRepairRate(1 << 20);
+        List<Digest> digests = startRelease(64);
+
+        for (int setCount = 0; setCount < 6; setCount++) {
+            runSeconds(8);
+            settleWithoutNode0(List.of(0));
+        }
+
+        assertThat(digests).noneMatch(digest -> holds(0, digest));
+    }
+
+    @Test
+    void releasedPrefixEndsBeforeAPageThatOneMemberFailsToConfirm() {
+        drainNode0();
+        List<Digest> earlierDigests = appendBlobs(16, 256 << 10, 0, 1, 2, 3);
+        stores.forEach(store -> store.appendBlob(DIGEST, new Payload(CONTENT), _ -> {}));
+        List<Digest> laterDigests = appendBlobs(48, 256 << 10, 0, 1, 2, 3);
+        runSeconds(3);
+        network.setMessageFilter((_, destination, message) -> destination.equals(getEndpoint(3))
+                && message instanceof SyncRequest.ConfirmHeld confirm
+                && confirm.entries().stream().anyMatch(entry -> entry.digest().equals(DIGEST)));
+
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(30);
+
+        assertThat(earlierDigests).noneMatch(digest -> holds(0, digest));
+        assertThat(hasIntactCopy(0)).isTrue();
+        assertThat(laterDigests).allMatch(digest -> holds(0, digest));
+    }
+
+    @Test
+    void blockedCheckReleasesNoPrefixOnOldConfirmations() {
+        saveBlob();
+        appendBlobs(64, 256 << 10, 0, 1, 2);
+        drainNode0();
+        setRepairRate(1 << 20);
+        runSeconds(30);
+        network.isolate(getEndpoint(3));
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(120);
+
+        corruptCopies(1, 2);
+        network.reconnect(getEndpoint(3));
+
+        assertThat(scheduler.runUntil(() -> getCopyState(0) == CopyState.ABSENT, Duration.ofMinutes(2)))
+                .isTrue();
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    @Test
     void releaseSpeedsUpAlthoughClientRequestsAreSlow() {
         diskLatency = Duration.ofMillis(20);
         for (int nodeId = 1; nodeId <= 3; nodeId++) {

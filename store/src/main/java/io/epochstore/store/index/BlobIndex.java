@@ -32,6 +32,7 @@ public final class BlobIndex {
     private int partitionBits;
     private long sequenceLimit;
     private long version;
+    private long savedVersion;
     private long writeBarrierVersion;
     private long removalVersion;
     private long removalCount;
@@ -75,6 +76,11 @@ public final class BlobIndex {
     /** Has the next checkpoint saved, for a change outside the index. */
     public void raiseVersion() {
         version++;
+    }
+
+    /** Records that the checkpoint of {@code newSavedVersion} is durable. */
+    public void setSavedVersion(long newSavedVersion) {
+        savedVersion = newSavedVersion;
     }
 
     public long getLastIncarnation() {
@@ -185,6 +191,27 @@ public final class BlobIndex {
         return released.log;
     }
 
+    /** Removes a partition's copies up to {@code lastSequence}, and returns them in a log, which the caller must free. */
+    public @Nullable PartitionLog releaseLogPrefix(int partitionId, long lastSequence) {
+        Partition partition = findPartition(partitionId);
+        if (partition == null || lastSequence < Math.max(1, partition.releasedBelow)) {
+            return null;
+        }
+        if (lastSequence >= sequenceLimit) {
+            throw new IllegalArgumentException(
+                    "lastSequence=%d is not below sequenceLimit=%d".formatted(lastSequence, sequenceLimit));
+        }
+        if (partition.releaseVersion <= savedVersion) {
+            partition.unsavedReleaseStart = partition.releasedBelow;
+        }
+        PartitionLog released = createLog(0);
+        partition.releasePrefix(lastSequence, released);
+        removalVersion = ++version;
+        removalCount++;
+        partition.releaseVersion = version;
+        return released;
+    }
+
     public LogPage readLog(int partitionId, LogPosition cursor, int maxCount) {
         Partition partition = findPartition(partitionId);
         if (partition == null) {
@@ -195,7 +222,7 @@ public final class BlobIndex {
         int index = getPosition(partition, cursorIndex).equals(cursor) ? cursorIndex + 1 : 0;
         List<LogPage.Entry> entries = new ArrayList<>();
         for (; index < log.getLength() && entries.size() < maxCount; index++) {
-            Copy copy = log.findCopyAt(index);
+            Copy copy = isInUnsavedRelease(partition, index) ? log.getCopy(index) : log.findCopyAt(index);
             if (copy != null) {
                 entries.add(new LogPage.Entry(copy.digest(), copy.size()));
             }
@@ -306,7 +333,7 @@ public final class BlobIndex {
         return removalCount;
     }
 
-    /** Returns the version that must be durable before the space of any unindexed copy is reclaimed. */
+    /** Returns the version of the last removal, which must be durable before the space of its copies is reclaimed. */
     public long getRemovalVersion() {
         return removalVersion;
     }
@@ -377,6 +404,13 @@ public final class BlobIndex {
             getOrCreatePartition(getPartitionId(copy.digest())).removedSequences.add(copy.sequence());
         }
         whole.log.free();
+    }
+
+    /** A crash would restore such an entry at its position, so no cursor may pass it unseen. */
+    private boolean isInUnsavedRelease(Partition partition, int index) {
+        return partition.releaseVersion > savedVersion
+                && partition.log.getSequence(index) >= partition.unsavedReleaseStart
+                && partition.log.getSequence(index) < partition.releasedBelow;
     }
 
     private LogPosition getPosition(Partition partition, int index) {

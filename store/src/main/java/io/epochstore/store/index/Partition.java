@@ -10,20 +10,23 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a store knows of one partition. A release replaces the whole object. */
+/** What a store knows of one partition. A release of all of it replaces the whole object. */
 public final class Partition {
 
     final int id;
     final PartitionLog log;
     final NavigableMap<Integer, LogPosition> cursors = new TreeMap<>();
     final List<Long> removedSequences = new ArrayList<>();
-    final long releasedBelow;
+    long releasedBelow;
 
     /** The torn records among {@link #removedSequences}, while the store does not know which partition each belongs to. */
     final List<Copy> unattributedTornCopies = new ArrayList<>();
 
     /** The index version that the last release made. */
-    final long releaseVersion;
+    long releaseVersion;
+
+    /** The first sequence that a release which may not be durable has removed. */
+    long unsavedReleaseStart;
 
     /** Raising it gives every entry a new position, so that peers pull the log from its beginning. */
     long minIncarnation;
@@ -64,6 +67,20 @@ public final class Partition {
             removedSequences.add(copy.sequence());
         }
         return copy;
+    }
+
+    /** Moves the copies up to {@code lastSequence} into {@code released}, and drops the cursors, which may have passed them. */
+    void releasePrefix(long lastSequence, PartitionLog released) {
+        int endIndex = log.findIndexAfter(lastSequence);
+        for (int index = log.findIndexAfter(releasedBelow - 1); index < endIndex; index++) {
+            if (log.findCopyAt(index) != null) {
+                released.append(log.remove(index));
+            }
+        }
+        releasedBelow = lastSequence + 1;
+        removedSequences.removeIf(sequence -> sequence < releasedBelow);
+        damagedChunkIndexes.keySet().removeIf(sequence -> sequence < releasedBelow);
+        cursors.clear();
     }
 
     void markDamaged(Copy copy, int chunkIndex) {

@@ -82,6 +82,11 @@ public final class PartitionLog {
         return index >= 0 && entries.getSequence(index) == sequence ? index : -1;
     }
 
+    /** Returns the copy at {@code index}, even if it was removed. */
+    Copy getCopy(int index) {
+        return entries.get(index);
+    }
+
     Copy getCopy(int index, Digest digest) {
         return entries.get(index, digest);
     }

@@ -21,7 +21,11 @@ record DeletionInterceptor(Cluster cluster, StorageMachine machine, BlobStore st
     @SuppressWarnings("unchecked")
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
         if (method.getName().equals("releasePartition")) {
-            releasePartition((int) arguments[0]);
+            observeRelease((int) arguments[0], () -> store.releasePartition((int) arguments[0]));
+            return null;
+        }
+        if (method.getName().equals("releaseLogPrefix")) {
+            observeRelease((int) arguments[0], () -> store.releaseLogPrefix((int) arguments[0], (long) arguments[1]));
             return null;
         }
         if (method.getName().equals("discardDamagedCopy")) {
@@ -34,13 +38,16 @@ record DeletionInterceptor(Cluster cluster, StorageMachine machine, BlobStore st
         }
     }
 
-    private void releasePartition(int partition) {
-        List<Digest> digests = machine.getDirectory().listIndexedDigests().stream()
+    private void observeRelease(int partition, Runnable release) {
+        List<Digest> indexedDigests = machine.getDirectory().listIndexedDigests().stream()
                 .filter(digest -> cluster.getMap().getPartition(digest) == partition)
+                .toList();
+        release.run();
+        List<Digest> digests = indexedDigests.stream()
+                .filter(digest -> store.getBlobSize(digest) < 0)
                 .toList();
         cluster.environment.trace(
                 () -> "%s releases partition=%d, blobCount=%d".formatted(machine, partition, digests.size()));
-        store.releasePartition(partition);
         cluster.notifyListeners(listener -> listener.observeRelease(machine, partition, digests));
     }
 
