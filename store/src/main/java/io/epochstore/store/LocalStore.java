@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -28,7 +29,7 @@ public final class LocalStore implements Closeable {
     private static final int UPLOAD_THREAD_COUNT = 4;
     private static final int BACKGROUND_THREAD_COUNT = 4;
     private static final long IDLE_THREAD_SECONDS = 3;
-    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final LocalDisk disk;
     private final EventLoop loop;
@@ -68,35 +69,60 @@ public final class LocalStore implements Closeable {
         return store;
     }
 
-    /** Closes the store, stops its threads and unlocks the directory. Call it off the loop, while the loop runs. */
+    /**
+     * Closes the store, stops its threads and unlocks the directory. Call it off the loop, while the loop runs.
+     *
+     * @throws IOException if a disk call is stalled. The directory is then unlocked when that call returns
+     */
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
+        close(CLOSE_TIMEOUT);
+    }
+
+    synchronized void close(Duration closeTimeout) throws IOException {
         if (isClosed) {
             return;
         }
         isClosed = true;
         try {
-            closeStore();
+            closeStore(closeTimeout);
             pools.forEach(ThreadPoolExecutor::shutdown);
             for (ThreadPoolExecutor pool : pools) {
-                if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                if (!pool.awaitTermination(closeTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                    unlockInBackground();
                     throw new IOException(
-                            "data directory %s stays locked, since a disk call is stalled".formatted(disk));
+                            "data directory %s stays locked until a stalled disk call returns".formatted(disk));
                 }
             }
         } catch (InterruptedException e) {
+            unlockInBackground();
             Thread.currentThread().interrupt();
             throw new IOException("interrupted while closing data directory " + disk, e);
         }
         disk.close();
     }
 
-    private void closeStore() throws InterruptedException {
+    /** Drops the queued tasks, since another disk may be mounted at the same path by the time that they would run. */
+    private void unlockInBackground() {
+        pools.forEach(ThreadPoolExecutor::shutdown);
+        pools.forEach(pool -> pool.getQueue().clear());
+        Thread.ofPlatform().name("store-unlock").daemon().start(() -> {
+            pools.forEach(ThreadPoolExecutor::close);
+            try {
+                disk.close();
+                LOG.info("data directory {} is unlocked", disk);
+            } catch (IOException e) {
+                LOG.warn("cannot unlock data directory {}", disk, e);
+            }
+        });
+    }
+
+    private void closeStore(Duration closeTimeout) throws InterruptedException {
         CountDownLatch closed = new CountDownLatch(1);
         try {
             loop.execute(() -> store.close(closed::countDown));
-            if (!closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-                LOG.warn("the store in {} did not close within {} s", disk, CLOSE_TIMEOUT_SECONDS);
+            if (!closed.await(closeTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                LOG.warn("the store in {} did not close within {} s", disk, closeTimeout.toSeconds());
             }
         } catch (RejectedExecutionException e) {
             LOG.warn("the store in {} is abandoned, since its loop has stopped", disk);

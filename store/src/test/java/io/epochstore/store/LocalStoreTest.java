@@ -1,10 +1,12 @@
 package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.Payload;
+import io.epochstore.store.disk.LocalDisk;
 import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.CopyState;
 import java.io.File;
@@ -12,11 +14,13 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -145,6 +149,38 @@ final class LocalStoreTest {
             assertThat(changed.storedChecksum())
                     .isEqualTo(new Payload(expectedChunk).computeChecksum())
                     .isNotEqualTo(changed.payload().computeChecksum());
+        }
+    }
+
+    @Test
+    void unlocksTheDirectoryOnceAStalledTaskHasReturned() throws Exception {
+        var stallStart = new CompletableFuture<Long>();
+        var stallEnd = new CompletableFuture<Long>();
+        try (RealStoreFixture fixture = new RealStoreFixture(directory, OPTIONS, StoreFixture.PARTITION_BITS)) {
+            // The periodic measurement of free space calls this on a thread of the store.
+            fixture.store.setEvictableBytes(() -> {
+                stallStart.complete(0L);
+                return stallEnd.join();
+            });
+            stallStart.join();
+
+            assertThatIOException().isThrownBy(() -> fixture.local.close(Duration.ofMillis(100))).withMessageContaining("stays locked");
+            assertThat(canLockDirectory()).isFalse();
+        }
+        stallEnd.complete(0L);
+
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (!canLockDirectory()) {
+            assertThat(deadlineNanos - System.nanoTime()).isPositive();
+            Thread.sleep(10);
+        }
+    }
+
+    private boolean canLockDirectory() {
+        try (var _ = LocalDisk.open(directory)) {
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -15,7 +15,7 @@ final class RealStoreFixture implements AutoCloseable {
     private final CompletableFuture<Object> uncaughtException = new CompletableFuture<>();
     final NettyEventLoop loop = new NettyEventLoop("store-loop", uncaughtException::completeExceptionally);
     final SegmentStore store;
-    private final LocalStore local;
+    final LocalStore local;
 
     RealStoreFixture(Path directory, StoreOptions options, int partitionBits) throws IOException {
         local = LocalStore.open(directory, loop, options);

@@ -14,6 +14,9 @@ final class Handover {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int POLLS_PER_LOG_MESSAGE = 40;
 
+    /** Above the time that the deletion of one segment takes on a slow disk. */
+    private static final long RECLAIM_STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private final NodeContext context;
     private final Releaser releaser;
     private final Endpoint endpoint;
@@ -39,17 +42,41 @@ final class Handover {
         if (context.store().getStatus().blobCount() > 0
                 && context.store().listPartitionUsage().isEmpty()) {
             // A store that has lost its checkpoint lists no partition until it learns their number.
-            // The incarnation must be a real epoch: the next start reports it, and a higher one would stop the ledger.
-            context.store().activate(map.epoch(), map.partitionBits());
+            activateStore();
         }
         releaser.releaseAllPartitions(endpoint);
         context.store().awaitWrites(this::checkProgress);
     }
 
+    private void activateStore() {
+        ClusterMap map = context.view().getMap();
+        // The incarnation must be a real epoch: the next start reports it, and a higher one would stop the ledger.
+        context.store().activate(map.epoch(), map.partitionBits());
+    }
+
+    /** Completes once the files of the released blobs are deleted, or the disk does not permit that. */
+    private void awaitReclamation(long previousBytes, long lastProgressNanos) {
+        StoreStatus status = context.store().getStatus();
+        long nowNanos = context.loop().readNanos();
+        long progressNanos = status.reclaimableBytes() == previousBytes ? lastProgressNanos : nowNanos;
+        if (status.reclaimableBytes() == 0) {
+            completion.run();
+        } else if (status.hasFailed() || nowNanos - progressNanos >= RECLAIM_STALL_TIMEOUT_NANOS) {
+            LOG.warn("cannot delete reclaimableBytes={} of blobs that were handed over", status.reclaimableBytes());
+            completion.run();
+        } else {
+            context.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitReclamation(status.reclaimableBytes(), progressNanos));
+        }
+    }
+
     private void checkProgress() {
         StoreStatus status = context.store().getStatus();
         if (status.blobCount() == 0) {
-            completion.run();
+            if (!context.store().listLostPartitions().isEmpty()) {
+                // Until its activation, such a store saves no checkpoint, and so deletes no file.
+                activateStore();
+            }
+            awaitReclamation(status.reclaimableBytes(), context.loop().readNanos());
             return;
         }
         if (pollCount++ % POLLS_PER_LOG_MESSAGE == 0) {

@@ -12,9 +12,12 @@ import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.store.index.CopyState;
+import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 is retired while it has the only copy of a blob. */
 class HandoverTest extends SyncTestBase {
@@ -30,6 +33,23 @@ class HandoverTest extends SyncTestBase {
         waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
         assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
         waitUntil(() -> !exitMessages.isEmpty());
+    }
+
+    @ParameterizedTest(name = "hasLostRecords={0}")
+    @ValueSource(booleans = {false, true})
+    void directoryDeletesItsFilesBeforeItExits(boolean hasLostRecords) throws IOException {
+        storeOnlyCopy();
+        stopNode(0);
+        if (hasLostRecords) {
+            disks.getFirst().corruptBlob(DIGEST, CONTENT, SimulatedDisk.RecordPart.HEADER);
+        }
+        retireNode0();
+        removeNode0();
+
+        restartNode(0);
+
+        waitUntil(() -> !exitMessages.isEmpty());
+        assertThat(disks.getFirst().listFiles()).noneMatch(name -> name.endsWith(".segment"));
     }
 
     @Test
