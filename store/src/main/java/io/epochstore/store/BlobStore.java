@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * The blobs, digest logs and sync cursors on one node's disk.
@@ -136,6 +137,9 @@ public interface BlobStore {
      * their log positions. The log lists the released blobs until the release is durable.
      */
     void releaseLogPrefix(int partition, long lastSequence);
+
+    /** Lets the writes that {@code predicate} accepts exceed the capacity by a little, since their blob may have only one copy. */
+    void setSecondCopyPredicate(Predicate<Digest> predicate);
 
     /** Returns the partitions that have a blob or a cursor, in ascending order. */
     List<PartitionUsage> listPartitionUsage();

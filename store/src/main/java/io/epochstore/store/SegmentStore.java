@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -340,6 +341,11 @@ public final class SegmentStore implements BlobStore {
     @Override
     public void releaseLogPrefix(int partition, long lastSequence) {
         reclaimLog(index.releaseLogPrefix(partition, lastSequence));
+    }
+
+    @Override
+    public void setSecondCopyPredicate(Predicate<Digest> predicate) {
+        context.space().setSecondCopyPredicate(predicate);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.store.format.RecordFormat;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** How much disk space the blobs take, and how much more they may. */
 final class SpaceAccount {
@@ -13,6 +15,7 @@ final class SpaceAccount {
     private static final double MAX_REQUIRED_FRACTION = 0.1;
 
     private final StoreOptions options;
+    private Predicate<Digest> isSecondCopy = _ -> false;
     private long allocatedBytes;
     private long reservedBytes;
     /** What {@link #allocatedBytes} would be with the file system full, by the last measurement. */
@@ -40,11 +43,15 @@ final class SpaceAccount {
         return allocatedBytes + reservedBytes;
     }
 
+    void setSecondCopyPredicate(Predicate<Digest> predicate) {
+        isSecondCopy = predicate;
+    }
+
     /**
      * A write with {@code replacesDamagedCopy} frees as much as it takes. It may therefore use the half of the reserve that one
-     * compaction does not need.
+     * compaction does not need. A second copy may use only half of that, and so leaves space for such replacements.
      */
-    boolean tryReserve(long byteCount, BooleanSupplier replacesDamagedCopy) {
+    boolean tryReserve(Digest digest, long byteCount, BooleanSupplier replacesDamagedCopy) {
         long availableBytes = getAvailableBytes();
         if (availableBytes >= requiredBytes) {
             requiredBytes = 0;
@@ -54,8 +61,9 @@ final class SpaceAccount {
             availableBytesAtRefusal = 0;
             return true;
         }
-        if (replacesDamagedCopy.getAsBoolean()
-                && byteCount <= getLimitBytes() + options.getReserveBytes() / 2 - getAllocatedAndReservedBytes()) {
+        long excessBytes = getAllocatedAndReservedBytes() + byteCount - getLimitBytes();
+        if ((replacesDamagedCopy.getAsBoolean() && excessBytes <= options.getReserveBytes() / 2)
+                || (isSecondCopy.test(digest) && excessBytes <= options.getReserveBytes() / 4)) {
             reservedBytes += byteCount;
             return true;
         }

@@ -54,6 +54,6 @@ record StoreContext(
 
     /** Reserves {@code byteCount} for a new copy of {@code digest}, and returns whether there was space. */
     boolean tryReserve(Digest digest, long byteCount) {
-        return space.tryReserve(byteCount, () -> index.getCopyState(digest) == CopyState.DAMAGED);
+        return space.tryReserve(digest, byteCount, () -> index.getCopyState(digest) == CopyState.DAMAGED);
     }
 }

@@ -164,7 +164,9 @@ final class LocalStoreTest {
             });
             stallStart.join();
 
-            assertThatIOException().isThrownBy(() -> fixture.local.close(Duration.ofMillis(100))).withMessageContaining("stays locked");
+            assertThatIOException()
+                    .isThrownBy(() -> fixture.local.close(Duration.ofMillis(100)))
+                    .withMessageContaining("stays locked");
             assertThat(canLockDirectory()).isFalse();
         }
         stallEnd.complete(0L);

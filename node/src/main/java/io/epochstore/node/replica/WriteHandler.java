@@ -4,6 +4,8 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.Deadline;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
@@ -195,6 +197,22 @@ public final class WriteHandler {
                     "node=%s is not a live replica of digest=%s at epoch=%d"
                             .formatted(view.getSelf().name(), digest, epoch));
         }
+        if (areOtherReplicasFull(digest) && context.store().getCopyState(digest) == CopyState.ABSENT) {
+            // The write would not be saved, and yet they would have to fetch it before they count as copies.
+            return view.createFailure(ErrorCode.NO_SPACE, "the disks of both other replicas are full");
+        }
         return null;
+    }
+
+    private boolean areOtherReplicasFull(Digest digest) {
+        ClusterMap map = context.view().getMap();
+        ReplicaSet members = map.getAssignment(map.getPartition(digest)).current();
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            int nodeId = members.getNodeId(index);
+            if (nodeId != context.view().getSelf().id() && !map.getNode(nodeId).isFull()) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -42,6 +42,11 @@ final class BatchTransfer {
             }
             route.sendRequest(new FetchBlobs(digests), response -> {
                 if (response instanceof Blobs(List<Blob> blobs)) {
+                    route.scheduler()
+                            .refundBytes(byteCount
+                                    - blobs.stream()
+                                            .mapToLong(blob -> blob.payload().getLength())
+                                            .sum());
                     blobs.forEach(blob -> blob.payload().retain());
                     route.context().loop().offload(() -> listCorrupt(blobs), corrupt -> {
                         corrupt.forEach(blob -> route.reportDamage(blob.digest()));
@@ -61,7 +66,7 @@ final class BatchTransfer {
 
     private boolean isNeeded(Digest digest) {
         CopyState state = route.context().store().getCopyState(digest);
-        return route.isStorable() && (state == CopyState.ABSENT || state == CopyState.DAMAGED);
+        return route.isStorable(digest) && (state == CopyState.ABSENT || state == CopyState.DAMAGED);
     }
 
     private static List<Blob> listCorrupt(List<Blob> blobs) {
@@ -71,7 +76,10 @@ final class BatchTransfer {
     }
 
     private void storeBlobs(List<Blob> blobs, Countdown countdown) {
-        for (Blob blob : route.isStorable() ? blobs : List.<Blob>of()) {
+        for (Blob blob : blobs) {
+            if (!route.isStorable(blob.digest())) {
+                continue;
+            }
             countdown.increment();
             route.context().store().appendBlob(blob.digest(), blob.payload(), blobResult -> {
                 if (blobResult == WriteResult.OK) {

@@ -71,6 +71,7 @@ final class BlobFetcher {
             scheduler.refreshPriorities();
             penalties.retainNodes(map);
         });
+        context.store().setSecondCopyPredicate(this::isFetchingSecondCopy);
     }
 
     /** Returns the bytes fetched for backfill and repair. */
@@ -154,6 +155,21 @@ final class BlobFetcher {
         return SyncRank.computeRank(map, map.getAssignment(partition));
     }
 
+    /**
+     * A restarted member is no live copy until it has fetched every listed blob, even a write that it had refused for lack of space.
+     * A member that is being backfilled would gain little from the store's reserve.
+     */
+    private boolean isFetchingSecondCopy(Digest digest) {
+        Job job = jobsByDigest.get(digest);
+        return job != null
+                && context.view().isCurrentMember(job.partition)
+                && SyncRank.isUrgent(computeRank(job.partition))
+                && context.view()
+                        .getMap()
+                        .getAssignment(job.partition)
+                        .hasEverSynced(context.view().getSelf().id());
+    }
+
     private boolean isLikelyToFail(BlobSource source) {
         return !source.isRetired()
                 && (!PeerHealth.isResponsive(context, source.nodeId()) || penalties.isPenalized(source.nodeId()));
@@ -218,8 +234,10 @@ final class BlobFetcher {
         }
 
         private void tryNextSource() {
-            List<LogPage.Entry> lacking = listLacking(entries);
-            if (lacking.isEmpty() || !context.view().isAssignedTo(partition)) {
+            List<LogPage.Entry> lacking = listLacking(entries).stream()
+                    .filter(entry -> TransferRoute.isStorable(context, partition, entry.digest()))
+                    .toList();
+            if (lacking.isEmpty()) {
                 finish();
                 return;
             }

@@ -59,7 +59,7 @@ final class DamageRepairer {
                         .add(copy);
             }
             copiesByPartition.forEach((partition, copies) -> {
-                // An unassigned node fetches nothing. An assigned one discards a copy only once no source has the blob.
+                // An assigned node discards a copy only once no source has the blob.
                 if (!context.view().isAssignedTo(partition)) {
                     copies.removeIf(copy -> unavailableBlobs.discardIfDeclaredLost(copy.digest()));
                 }

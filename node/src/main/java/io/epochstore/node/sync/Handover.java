@@ -65,7 +65,8 @@ final class Handover {
             LOG.warn("cannot delete reclaimableBytes={} of blobs that were handed over", status.reclaimableBytes());
             completion.run();
         } else {
-            context.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitReclamation(status.reclaimableBytes(), progressNanos));
+            context.loop()
+                    .schedule(POLL_INTERVAL_NANOS, () -> awaitReclamation(status.reclaimableBytes(), progressNanos));
         }
     }
 

@@ -3,6 +3,8 @@ package io.epochstore.node.sync;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Read;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.node.replica.ChunkedUpload;
 import io.epochstore.store.WriteResult;
@@ -44,7 +46,8 @@ final class LargeBlobTransfer {
         int length = ChunkedUpload.getChunkLength(entry.size(), offset);
         nextOffset += length;
         route.scheduler().submit(route.partition(), length, completion -> {
-            if (isFinished || !route.isStorable()) {
+            if (isFinished || !route.isStorable(entry.digest())) {
+                route.scheduler().refundBytes(length);
                 completion.run();
                 abort(WriteResult.OK);
                 return;
@@ -53,11 +56,18 @@ final class LargeBlobTransfer {
                 if (response instanceof Content content && content.payload().getLength() == length && !isFinished) {
                     writeChunk(offset, content.payload(), completion);
                 } else {
+                    // After a timeout, the content may still be in transit.
+                    route.scheduler().refundBytes(reportsMissingCopy(response) ? length : 0);
                     completion.run();
                     abort(WriteResult.OK);
                 }
             });
         });
+    }
+
+    private static boolean reportsMissingCopy(Response response) {
+        return response instanceof Response.Absent
+                || (response instanceof Response.Failure failure && failure.code() == ErrorCode.DAMAGED_COPY);
     }
 
     /** The transfer ends only once the chunk is written, so the scheduler's limit also bounds the chunks in memory. */
@@ -67,7 +77,7 @@ final class LargeBlobTransfer {
         upload = target;
         target.addChunk(offset, content, result -> {
             completion.run();
-            if (result != WriteResult.OK || !route.isStorable()) {
+            if (result != WriteResult.OK || !route.isStorable(entry.digest())) {
                 abort(result);
             } else if (target.isComplete() && !isFinished) {
                 isFinished = true;

@@ -105,9 +105,12 @@ final class Releaser implements ReleaseCheck.Owner {
         }
         NodeInfo self = view.getSelf();
         return self.isRetiring()
-                || (self.state() != NodeState.DRAINING
-                        && self.state() != NodeState.DRAINED
+                || (!keepsUnassignedPartitions(self)
                         && view.getMap().getAssignment(partition).isSettled());
+    }
+
+    static boolean keepsUnassignedPartitions(NodeInfo node) {
+        return !node.isRetiring() && (node.state() == NodeState.DRAINING || node.state() == NodeState.DRAINED);
     }
 
     /** Whether an operator waits for the release, or writes wait for its space. */

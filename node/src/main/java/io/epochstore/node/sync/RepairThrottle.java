@@ -118,6 +118,11 @@ final class RepairThrottle {
         return 0;
     }
 
+    /** Reverts {@link #tryAcquire} for {@code byteCount}. */
+    void refundBytes(long byteCount) {
+        debtBytes -= (double) byteCount;
+    }
+
     /** Returns whether the caller should now measure a round trip to a source, for {@link #recordRoundTrip}. */
     boolean startNetworkSample() {
         boolean isDue = hasClients && loop.readNanos() - lastNetworkSampleNanos >= NETWORK_SAMPLE_INTERVAL_NANOS;

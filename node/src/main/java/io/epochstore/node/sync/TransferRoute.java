@@ -6,7 +6,9 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.index.CopyState;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -19,9 +21,20 @@ record TransferRoute(
         BlobFetcher.Observer observer) {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Whether fetched bytes may be stored. An unassigned partition may be released at any time (P10). */
-    boolean isStorable() {
-        return context.view().isAssignedTo(partition);
+    /**
+     * Whether a fetched blob may be stored. The log of an unassigned partition must be final when its release begins (P10), so
+     * only a node that releases nothing replaces the damaged copies in one.
+     */
+    static boolean isStorable(NodeContext context, int partition, Digest digest) {
+        LocalView view = context.view();
+        return view.isAssignedTo(partition)
+                || (view.hasPlacement()
+                        && Releaser.keepsUnassignedPartitions(view.getSelf())
+                        && context.store().getCopyState(digest) == CopyState.DAMAGED);
+    }
+
+    boolean isStorable(Digest digest) {
+        return isStorable(context, partition, digest);
     }
 
     /** Has the source verify a copy whose content did not match {@code digest}. */

@@ -38,6 +38,11 @@ final class TransferScheduler {
         scheduleDispatch(0);
     }
 
+    /** Returns to the throttle what a transfer was charged for, but did not move. */
+    void refundBytes(long byteCount) {
+        throttle.refundBytes(byteCount);
+    }
+
     /** Orders the queued transfers by their partitions' present ranks, which a new map may have changed. */
     void refreshPriorities() {
         List<Entry> entries = List.copyOf(queue);

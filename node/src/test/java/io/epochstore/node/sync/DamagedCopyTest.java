@@ -3,9 +3,12 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.Payload;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.store.BlobStore;
 import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.util.List;
@@ -26,6 +29,40 @@ class DamagedCopyTest extends SyncTestBase {
         waitUntil(() -> holds(0, DIGEST));
         runSeconds(1);
         assertThat(nodes.getFirst().getStatistics().movedBytes()).isZero();
+    }
+
+    @Test
+    void drainedNodeReplacesItsDamagedCopy() {
+        saveBlob();
+        drainNode0();
+
+        corruptAndReadCopies(0);
+
+        waitUntil(() -> hasIntactCopy(0) && getHeartbeat(0).damagedPartitions().isEmpty());
+    }
+
+    @ParameterizedTest(name = "size={0}")
+    @ValueSource(ints = {Limits.CHUNK_BYTES, 4 * Limits.CHUNK_BYTES})
+    void retriesOfAnIrreparableBlobDoNotDelayOtherFetches(int size) {
+        byte[] content = new byte[size];
+        Digest digest = Digest.compute(content);
+        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest.PullLogs);
+        BlobStore.Upload upload = stores.getFirst().beginUpload(digest, size);
+        for (int offset = 0; offset < size; offset += Limits.CHUNK_BYTES) {
+            upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> {});
+        }
+        setRepairRate(64 << 10);
+        upload.commit(_ -> {});
+        disks.getFirst().failReads(name -> name.endsWith(".blob"));
+        runSeconds(1);
+        network.setMessageFilter((_, _, _) -> false);
+        runSeconds(5);
+
+        List<Digest> digests = appendBlobs(4, 1024, 2);
+        runSeconds(5);
+
+        assertThat(getHeartbeat(1).unavailableDigests()).containsExactly(digest);
+        assertThat(digests).allMatch(other -> holds(1, other));
     }
 
     @Test
