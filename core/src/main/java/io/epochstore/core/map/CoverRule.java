@@ -14,7 +14,7 @@ public final class CoverRule {
     public enum Clause {
         /** (a) Two members that have not restarted intersect every write quorum. */
         TWO_INTACT_MEMBERS,
-        /** (b) Every member that is not lost, if at most one is lost and it cannot hold the only copy of a blob. */
+        /** (b) Every member that is not lost, if at most one is lost or not live, and it cannot hold the only copy of a blob. */
         ALL_SURVIVING_MEMBERS,
         /** (c) One node that has synced past the end of the set. */
         SYNCED_NODE,
@@ -70,6 +70,9 @@ public final class CoverRule {
         if (countEntriesPastEnd(assignment.syncedEpochs(), set, group) > 0) {
             return Clause.SYNCED_NODE;
         }
+        if (lostCount == 0 && map.hasVersion3Rules() && canOmitAbsentMember(map, assignment, set, group)) {
+            return Clause.ALL_SURVIVING_MEMBERS;
+        }
         return hasAllSurvivors && isLossDeclared && hasFormerHolders(map, assignment, lostCount, group)
                 ? Clause.DECLARED_LOSS
                 : null;
@@ -83,6 +86,18 @@ public final class CoverRule {
         return member.isReformattedSince(set)
                 || set.hasMark(member.id(), ReplicaSet.Mark.NEVER_LIVE)
                 || countEntriesPastEnd(assignment.retainedEpochs(), set, group) >= ReplicaSet.WRITE_QUORUM;
+    }
+
+    /** Whether {@code group} lacks only one member, which is not live, and could be omitted if it were {@code FAILED}. */
+    private static boolean canOmitAbsentMember(
+            ClusterMap map, Assignment assignment, ReplicaSet set, IntPredicate group) {
+        List<NodeInfo> omitted = set.listNodeIds().stream()
+                .filter(id -> !group.test(id))
+                .map(map::getNode)
+                .toList();
+        return omitted.size() == 1
+                && !omitted.getFirst().isLive()
+                && canOmitMember(assignment, set, omitted.getFirst(), group);
     }
 
     private static int countEntriesPastEnd(List<SyncedEpoch> entries, ReplicaSet set, IntPredicate group) {

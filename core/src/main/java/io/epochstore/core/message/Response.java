@@ -69,9 +69,22 @@ public sealed interface Response {
     @Since(3)
     record LedgerAddresses(List<Endpoint> members) implements Response {}
 
-    /** The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of. */
+    /**
+     * The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of.
+     *
+     * @param incarnation of the answering process; 0 until it has registered
+     */
     @Tag(7)
-    record Mark(UUID storeId, HighWaterMark mark, long epoch) implements Response {}
+    record Mark(
+            UUID storeId,
+            HighWaterMark mark,
+            long epoch,
+            @Since(3) long incarnation) implements Response {
+        /** Creates the answer of a process that has not registered. */
+        public Mark(UUID storeId, HighWaterMark mark, long epoch) {
+            this(storeId, mark, epoch, 0);
+        }
+    }
 
     /** The result of a {@link Request.PingPeer}: how the ping failed, or null if the peer answered with a {@link Pong}. */
     @Tag(8)

@@ -146,6 +146,24 @@ class CoverRuleTest {
     }
 
     @Test
+    void downMemberIsOmittedFromVersion3IfItCannotHoldTheOnlyCopy() {
+        ClusterMap map = createMap(
+                createNode(1, 1, 1, NodeHealth.DOWN),
+                createNode(2, 12, 1, NodeHealth.UP),
+                createNode(3, 12, 1, NodeHealth.UP));
+        ClusterMap oldMap =
+                new ClusterMap(map.clusterId(), map.epoch(), 1, map.settings(), map.nodes(), List.of(), List.of(), 2);
+        Assignment neverLive = markMember(1, Mark.NEVER_LIVE);
+        Assignment bothSynced = extendAssignment(List.of(new SyncedEpoch(2, 10), new SyncedEpoch(3, 11)), List.of());
+
+        assertThat(findClause(map, neverLive, 2, 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        assertThat(findClause(map, bothSynced, 2, 3)).isEqualTo(Clause.ALL_SURVIVING_MEMBERS);
+        assertThat(findClause(map, assignment, 2, 3)).isNull();
+        assertThat(findClause(map, neverLive, 2)).isNull();
+        assertThat(findClause(oldMap, neverLive, 2, 3)).isNull();
+    }
+
+    @Test
     void nodeSyncedPastTheEndCoversOnlyAPreviousSet() {
         Assignment synced = createAssignment(new SyncedEpoch(4, 10), new SyncedEpoch(5, 9));
 

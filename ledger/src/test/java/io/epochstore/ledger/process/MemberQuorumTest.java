@@ -4,11 +4,16 @@ import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.ledger.state.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -106,6 +111,41 @@ class MemberQuorumTest {
 
             ledger.startMembers(follower);
             ledger.setScrubRate(follower, 3);
+        }
+    }
+
+    @Test
+    void readmitsAMemberWithOneOfThreeMachinesDownUnlessANodeHasRestartedToo() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startNodes(3);
+            ledger.stopMembers(3);
+            nodes.get(2).setReachable(false);
+            // The failure detector would take a more recent heartbeat for the node's return.
+            waitUntil(() -> assertThat(ledger.awaitFresh(1, "/v1/nodes")
+                            .at("/nodes/2/heartbeat_age_millis")
+                            .asLong(0))
+                    .isGreaterThan(3000));
+            NodeInfo silentNode = nodes.get(2).getMap().findNode("node-3");
+            Command markDown = new Command.ChangeHealth(
+                    0, NodeHealth.DOWN, new TreeMap<>(Map.of(silentNode.id(), silentNode.incarnation())), "silent");
+            waitUntil(() -> {
+                MemberDivergenceTest.getMember(ledger, ledger.findLeader(1))
+                        .getLog()
+                        .submitCommand(markDown, _ -> {});
+                assertThat(ledger.awaitFresh(1, "/v1/nodes").findValuesAsString("health"))
+                        .containsExactly("UP", "UP", "DOWN");
+            });
+            ledger.setScrubRate(1, 1);
+
+            ledger.stopMembers(2);
+            ledger.startMembers(2);
+            ledger.setScrubRate(2, 2);
+
+            ledger.stopMembers(2);
+            nodes.get(1).moveToNewPort();
+            ledger.startMembers(2);
+            ledger.waitForObstacle(2, "2 of 3 storage nodes have reported their marks");
+            assertNoEpoch(ledger, 2);
         }
     }
 

@@ -153,7 +153,11 @@ final class StubNode implements AutoCloseable {
             case Request.Ping _ when registered != null -> new Response.Pong(maps.getEpoch(), registered.incarnation());
             case Request.RaiseMark raise -> {
                 raiseMark(raise.mark());
-                yield new Response.Mark(registration.storeId(), mark, maps.getEpoch() + answeredEpochOffset);
+                yield new Response.Mark(
+                        registration.storeId(),
+                        mark,
+                        maps.getEpoch() + answeredEpochOffset,
+                        isRegistered() ? registered.incarnation() : 0);
             }
             case Request.GetInventory _ ->
                 new Response.Inventory(

@@ -103,8 +103,12 @@ public final class ControlHandler {
         BlobStore store = context.store();
         store.raiseHighWaterMark(mark, result -> {
             if (result == WriteResult.OK) {
-                responder.accept(
-                        new Response.Mark(store.getStoreId(), store.getHighWaterMark(), registrar.getHighestEpoch()));
+                LocalView view = context.view();
+                responder.accept(new Response.Mark(
+                        store.getStoreId(),
+                        store.getHighWaterMark(),
+                        registrar.getHighestEpoch(),
+                        view.isRegistered() ? view.getSelf().incarnation() : 0));
             } else {
                 responder.accept(context.view()
                         .createFailure(ErrorCode.UNAVAILABLE, "the node cannot store the mark: result=" + result));

@@ -71,21 +71,23 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
                     throw new IOException(
                             "only a bare majority of the members answers, and no storage node keeps marks for a new or newly upgraded ledger yet; start another member");
                 }
-                checkResponders(set, set.getReadQuorum(), "start another member, or the nodes");
+                if (!set.isReadQuorum(marks)) {
+                    throw createMissingMarksException(set, set.getReadQuorum(), "start another member, or the nodes");
+                }
             }
         } else if (voterSet.listAllVoters().size() > 1 && statuses.stream().noneMatch(MemberStatus::isCaughtUp)) {
             // Only the nodes' epochs can show that all members were restored from old copies.
             WitnessSet set = bestLog.witnessSets().getLast();
-            checkResponders(set, set.getWriteQuorum(), "start the nodes, or recover the ledger if they are lost");
+            if (set.countResponders(marks) < set.getWriteQuorum()) {
+                throw createMissingMarksException(
+                        set, set.getWriteQuorum(), "start the nodes, or recover the ledger if they are lost");
+            }
         }
     }
 
-    private void checkResponders(WitnessSet set, int requiredCount, String advice) throws IOException {
-        long count = set.countResponders(marks);
-        if (count < requiredCount) {
-            throw new IOException("%d of %d storage nodes have reported their marks, expected at least %d; %s"
-                    .formatted(count, set.storeIds().size(), requiredCount, advice));
-        }
+    private IOException createMissingMarksException(WitnessSet set, int requiredCount, String advice) {
+        return new IOException("%d of %d storage nodes have reported their marks, expected at least %d; %s"
+                .formatted(set.countResponders(marks), set.storeIds().size(), requiredCount, advice));
     }
 
     private static IOException createOutdatedLogException(String nodePosition, String logPosition) {

@@ -50,6 +50,10 @@ public final class Confirmation {
     /** Throws {@link IOException} unless {@link #hasWriteQuorum}. */
     public void checkWriteQuorum() throws IOException {
         WitnessSet set = findUnmarkedSet().orElse(null);
+        if (set != null && set.countResponders(answers) >= set.getWriteQuorum()) {
+            throw new IOException(
+                    "of the storage nodes that answer a bare majority of the members, one is DOWN and the other has restarted; start the other members or the third node");
+        }
         if (set != null) {
             throw new IOException(
                     "a bare majority of the members needs %d of %d storage nodes to store its decisions, and %d answer; start the other members or the nodes"
@@ -69,7 +73,7 @@ public final class Confirmation {
 
     private Optional<WitnessSet> findUnmarkedSet() {
         return log.witnessSets().stream()
-                .filter(set -> set.countResponders(answers) < set.getWriteQuorum())
+                .filter(set -> !set.isWriteQuorum(answers))
                 .findFirst();
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.raft.ratis;
 
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.raft.rpc.EntryId;
@@ -72,21 +73,19 @@ public final class LogTail {
     private LogSummary computeSummary() {
         long committedIndex = findCommittedIndex();
         LedgerState state = applied.state();
-        List<List<NodeInfo>> witnessLists = new ArrayList<>(List.of(listWitnesses(state)));
+        List<WitnessSet> witnessSets = new ArrayList<>();
+        Map<UUID, NodeInfo> nodesByStoreId = new LinkedHashMap<>();
+        addWitnesses(state.map(), witnessSets, nodesByStoreId);
         for (LogEntryProto entry : entries) {
             state = applyEntry(state, entry);
             if (entry.getIndex() <= committedIndex) {
-                witnessLists.clear();
+                witnessSets.clear();
+                nodesByStoreId.clear();
             }
-            witnessLists.add(listWitnesses(state));
+            addWitnesses(state.map(), witnessSets, nodesByStoreId);
         }
-        List<WitnessSet> newestFirst = witnessLists.reversed().stream()
-                .map(nodes ->
-                        new WitnessSet(nodes.stream().map(NodeInfo::storeId).toList()))
-                .distinct()
-                .toList();
-        Map<UUID, NodeInfo> nodesByStoreId = new LinkedHashMap<>();
-        witnessLists.forEach(nodes -> nodes.forEach(node -> nodesByStoreId.put(node.storeId(), node)));
+        List<WitnessSet> newestFirst =
+                witnessSets.reversed().stream().distinct().toList();
         List<Witness> witnesses = nodesByStoreId.values().stream()
                 // The order of the random store IDs spreads the first nodes over the racks.
                 .sorted(Comparator.comparing((NodeInfo node) -> !node.isLive()).thenComparing(NodeInfo::storeId))
@@ -120,7 +119,8 @@ public final class LogTail {
                 : state;
     }
 
-    private static List<NodeInfo> listWitnesses(LedgerState state) {
-        return state.map().nodes().stream().filter(WitnessSet::isWitness).toList();
+    private static void addWitnesses(ClusterMap map, List<WitnessSet> sets, Map<UUID, NodeInfo> nodesByStoreId) {
+        sets.add(WitnessSet.fromMap(map));
+        map.nodes().stream().filter(WitnessSet::isWitness).forEach(node -> nodesByStoreId.put(node.storeId(), node));
     }
 }
