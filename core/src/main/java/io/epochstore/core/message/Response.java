@@ -195,10 +195,18 @@ public sealed interface Response {
     @Since(EntryRequest.FIRST_VERSION)
     record EntryMiss() implements Response {}
 
-    /** The offered cache entries that the node asks for. */
+    /**
+     * The offered cache entries that the node asks for.
+     *
+     * @param heldIds those that it has
+     * @param supersededIds those of which it has a newer write, or may have evicted one
+     */
     @Tag(62)
     @Since(EntryRequest.FIRST_VERSION)
-    record MissingEntries(List<EntryId> ids) implements Response {}
+    record MissingEntries(
+            List<EntryId> ids,
+            @Since(3) List<EntryId> heldIds,
+            @Since(3) List<EntryId> supersededIds) implements Response {}
 
     /** A whole blob. */
     record Blob(Digest digest, Payload payload) {

@@ -112,7 +112,7 @@ public final class EntryHandoff {
             return;
         }
         runningPartitions.add(partition);
-        new PartitionTransfer(client, server, map, partition, targets, shouldDrop).start(completedTargets -> {
+        new PartitionTransfer(client, server, map, partition, selfId, targets, shouldDrop).start(completedTargets -> {
             completedTargets.forEach(target -> offered.add(Member.fromNode(target)));
             runningPartitions.remove(partition);
             client.loop().execute(this::startTransfers);

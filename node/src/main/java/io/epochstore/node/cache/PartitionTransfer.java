@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Offers the local entries of one partition to some nodes, a batch at a time, and sends each node those that it asks for. */
 final class PartitionTransfer {
@@ -28,6 +29,7 @@ final class PartitionTransfer {
     private final EntryServer server;
     private final ClusterMap map;
     private final int partition;
+    private final int selfId;
 
     /** The nodes that have not failed. */
     private final List<NodeInfo> targets;
@@ -37,6 +39,11 @@ final class PartitionTransfer {
 
     private Consumer<List<NodeInfo>> callback = _ -> {};
     private List<Offer> batch = List.of();
+    private long batchStartNanos;
+
+    /** The entries of {@link #batch} that may be handed over. */
+    private List<Offer> offers = List.of();
+
     private final Deque<NodeInfo> batchTargets = new ArrayDeque<>();
 
     /** What the first of {@link #batchTargets} has asked for. */
@@ -47,12 +54,14 @@ final class PartitionTransfer {
             EntryServer server,
             ClusterMap map,
             int partition,
+            int selfId,
             List<NodeInfo> targets,
             boolean shouldDrop) {
         this.client = client;
         this.server = server;
         this.map = map;
         this.partition = partition;
+        this.selfId = selfId;
         this.targets = new ArrayList<>(targets);
         this.shouldDrop = shouldDrop;
     }
@@ -68,13 +77,33 @@ final class PartitionTransfer {
     }
 
     private void startBatch(EntryId afterId) {
+        batchStartNanos = client.loop().readNanos();
         batch = server.getStore().listEntries(afterId, BATCH_ENTRY_COUNT).stream()
                 .filter(offer -> map.getPartition(offer.header().id().key()) == partition)
                 .toList();
         if (batch.isEmpty() || targets.isEmpty()) {
             callback.accept(targets);
         } else {
-            batchTargets.addAll(targets);
+            new ReplacementCheck(client, selfId, batch, this::handleCheckResult).start();
+        }
+    }
+
+    /** Deletes what may have been replaced, or it would be handed over once the nodes that know of that have left the set. */
+    private void handleCheckResult(ReplacementCheck.@Nullable Result result) {
+        if (result == null) {
+            callback.accept(List.of());
+            return;
+        }
+        offers = batch.stream()
+                .filter(offer ->
+                        !result.unconfirmedIds().contains(offer.header().id()))
+                .toList();
+        shouldDrop &= result.isComplete();
+        batchTargets.addAll(targets);
+        if (result.isComplete() && offers.size() < batch.size()) {
+            server.runOnDiskThread(
+                    () -> result.unconfirmedIds().forEach(server.getStore()::removeEntry), this::offerBatch);
+        } else {
             offerBatch();
         }
     }
@@ -88,15 +117,15 @@ final class PartitionTransfer {
                 .sendRequest(
                         batchTargets.getFirst().endpoint(),
                         Lane.BULK,
-                        new OfferEntries(batch),
+                        new OfferEntries(offers),
                         EntryWriter.TIMEOUT_NANOS,
                         this::handleOfferResponse);
     }
 
     private void handleOfferResponse(Response response) {
-        if (response instanceof Response.MissingEntries(List<EntryId> ids)) {
-            Set<EntryId> missingIds = Set.copyOf(ids);
-            batch.stream()
+        if (response instanceof Response.MissingEntries missing) {
+            Set<EntryId> missingIds = Set.copyOf(missing.ids());
+            offers.stream()
                     .filter(offer -> missingIds.contains(offer.header().id()))
                     .forEach(unsentEntries::add);
             sendNextEntry();
@@ -120,8 +149,10 @@ final class PartitionTransfer {
                 sendNextEntry();
                 return;
             }
+            long idleMillis = offer.idleMillis()
+                    + TimeUnit.NANOSECONDS.toMillis(client.loop().readNanos() - batchStartNanos);
             var chunk = new WriteEntryChunk(
-                    entry.header(), offer.idleMillis(), offset, entry.header().isLastChunk(offset), entry.payload());
+                    entry.header(), idleMillis, offset, entry.header().isLastChunk(offset), entry.payload());
             client.transport()
                     .sendRequest(
                             batchTargets.getFirst().endpoint(),

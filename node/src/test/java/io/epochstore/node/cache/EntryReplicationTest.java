@@ -248,6 +248,39 @@ class EntryReplicationTest {
     }
 
     @Test
+    void givesANewMemberNoValueWhoseReplacementWasEvicted() {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        publishSet(List.of(3), 0, 1, 3);
+        scheduler.runFor(HANDOFF_DURATION);
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        List.of(0, 1, 3).forEach(this::evictEntries);
+        publishSet(List.of(), 0, 1, 2);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        publishSet(List.of(), 0, 4, 2);
+        scheduler.runFor(HANDOFF_DURATION.plusNanos(EntryPlacement.FORMER_MEMBER_NANOS));
+        assertThat(readValue(KEY)).isNull();
+
+        publishSet(List.of(), 5, 4, 2);
+        scheduler.runFor(HANDOFF_DURATION.plusNanos(EntryPlacement.FORMER_MEMBER_NANOS));
+        assertThat(readValue(KEY)).isNull();
+    }
+
+    @Test
+    void givesANewMemberAValueThatOneReplicaHasEvicted() {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        evictEntries(0);
+
+        publishSet(List.of(), 3, 1, 2);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        assertThat(listEntryCounts()).containsExactly(0, 1, 1, 1, 0, 0);
+    }
+
+    @Test
     void returnsAValueThatOneReplicaHasEvicted() {
         byte[] value = createValue(10);
         writeValue(KEY, value);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -91,11 +92,7 @@ public final class EntryStore {
                 yield readChunk(id, offset);
             }
             case WriteEntryChunk chunk -> writeChunk(chunk);
-            case EntryRequest.OfferEntries(List<Offer> offers) ->
-                new Response.MissingEntries(offers.stream()
-                        .filter(this::shouldAccept)
-                        .map(offer -> offer.header().id())
-                        .toList());
+            case EntryRequest.OfferEntries(List<Offer> offers) -> answerOffers(offers);
         };
     }
 
@@ -243,15 +240,25 @@ public final class EntryStore {
         return offset >= 0 && offset % EntryHeader.CHUNK_BYTES == 0;
     }
 
-    private boolean shouldAccept(Offer offer) {
-        EntryHeader header = offer.header();
-        EntryHeader newest = findNewest(header.id().key());
-        EntryHeader bound = evictions.findBound(header.id().key());
-        return checkSize(header.size()) == null
-                && (newest == null
-                        ? (bound == null || header.isNewerThan(bound.id()))
-                                && index.wouldKeep(header, readMillis() - offer.idleMillis())
-                        : header.isNewerThan(newest.id()));
+    private Response answerOffers(List<Offer> offers) {
+        List<EntryId> missingIds = new ArrayList<>();
+        List<EntryId> heldIds = new ArrayList<>();
+        List<EntryId> supersededIds = new ArrayList<>();
+        for (Offer offer : offers) {
+            EntryHeader header = offer.header();
+            EntryHeader newest = findNewest(header.id().key());
+            EntryHeader latest =
+                    newest == null ? evictions.findBound(header.id().key()) : newest;
+            if (header.equals(newest)) {
+                heldIds.add(header.id());
+            } else if (latest != null && !header.isNewerThan(latest.id())) {
+                supersededIds.add(header.id());
+            } else if (checkSize(header.size()) == null
+                    && (newest != null || index.wouldKeep(header, readMillis() - offer.idleMillis()))) {
+                missingIds.add(header.id());
+            }
+        }
+        return new Response.MissingEntries(missingIds, heldIds, supersededIds);
     }
 
     private void evictEntries() {

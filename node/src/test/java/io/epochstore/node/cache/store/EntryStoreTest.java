@@ -138,7 +138,7 @@ class EntryStoreTest {
         EntryId newId = createId(0);
 
         assertThat(store.handleRequest(new OfferEntries(List.of(createOffer(oldId, 0), createOffer(newId, 0)))))
-                .isEqualTo(new Response.MissingEntries(List.of(newId)));
+                .isEqualTo(new Response.MissingEntries(List.of(newId), List.of(), List.of(oldId)));
     }
 
     @Test
@@ -177,7 +177,9 @@ class EntryStoreTest {
                 createOffer(recentId, 500),
                 createOffer(createId(4), 5000))));
 
-        assertThat(response).isEqualTo(new Response.MissingEntries(List.of(newerId, recentId)));
+        assertThat(response)
+                .isEqualTo(new Response.MissingEntries(
+                        List.of(newerId, recentId), List.of(heldIds.get(1)), List.of(olderId)));
     }
 
     @Test
