@@ -9,8 +9,8 @@
 **Fix.** The scrub and the verification before a release read with `O_DIRECT`. So does each verification of a damaged copy, whose cached
 pages would otherwise clear the damage.
 
-**Cost.** One device read for each blob, also a cached one; not measured. Existence checks and duplicate writes still accept cached pages,
-as does a file system without `O_DIRECT`. No format changes, and it needs no `upgrade commit 3`.
+**Cost.** One device read for each blob, also a cached one; not measured. A file system without `O_DIRECT` still gives cached pages.
+Existence checks and duplicate writes followed [later](bug-duplicate-write-accepts-cached-pages.md). No format changes, and it needs no `upgrade commit 3`.
 
 **Test.** `ScrubTest.findsDamageBehindThePageCacheAndNoCachedReadClearsIt` and
 `ReleaseTest.membersReplaceCopiesThatAreIntactOnlyInThePageCache`.

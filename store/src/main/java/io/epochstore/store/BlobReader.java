@@ -69,20 +69,14 @@ final class BlobReader {
     }
 
     /** Returns the content if the blob is small, cached and intact. Does not block. */
-    byte @Nullable [] readCachedBlob(Copy copy) {
+    private byte @Nullable [] readCachedBlob(Copy copy) {
         DiskFile file = copy.size() > MAX_INLINE_READ_BYTES ? null : handles.findFile(copy.segmentId());
         RecordFormat.Content content = file == null ? null : context.format().readCachedBlob(file, copy);
         return content == null ? null : content.bytes();
     }
 
-    /** Returns whether reads of {@code copy} use the open handle of a deleted segment. */
-    boolean isSegmentDeleted(Copy copy) {
-        DiskFile file = handles.findFile(copy.segmentId());
-        return file != null && file.isDeleted();
-    }
-
     /** Reads a range within the blob, and at least one record. The result is in memory unless {@code allowsFileRange}. */
-    void readOnPool(RangeRead read, boolean allowsFileRange, Consumer<ReadResult> callback) {
+    private void readOnPool(RangeRead read, boolean allowsFileRange, Consumer<ReadResult> callback) {
         long nowNanos = context.loop().readNanos();
         if (context.tasks().isClosing()) {
             callback.accept(ReadResult.Miss.UNAVAILABLE);

@@ -81,13 +81,10 @@ public interface BlobStore {
     void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
 
     /**
-     * Reads the whole copy from its file, compares it with {@code digest}, and sets or clears its damage. Answers {@link
+     * Reads the whole copy from the device, compares it with {@code digest}, and sets or clears its damage. Answers {@link
      * CopyState#DURABLE} only if it is intact, and {@link CopyState#PENDING} also if the store is too busy to tell.
      */
     void verifyBlob(Digest digest, Consumer<CopyState> callback);
-
-    /** As {@link #verifyBlob}, but reads the device even if the copy is in the page cache. */
-    void verifyBlobOnDevice(Digest digest, Consumer<CopyState> callback);
 
     /**
      * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.

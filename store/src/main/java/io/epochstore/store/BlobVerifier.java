@@ -31,8 +31,6 @@ final class BlobVerifier {
         @Nullable
         Request successor;
 
-        boolean bypassesCache;
-
         Request(Copy copy) {
             this.copy = copy;
         }
@@ -42,8 +40,8 @@ final class BlobVerifier {
     private final LossDeclarations declarations;
     private final Deque<Request> queue = new ArrayDeque<>();
 
-    /** The latest request of each large blob. Callers share it until it begins, so one blob is read once at a time. */
-    private final Map<Copy, Request> largeBlobRequests = new HashMap<>();
+    /** The latest request of each copy. Callers share it until it begins, so one blob is read once at a time. */
+    private final Map<Copy, Request> latestRequests = new HashMap<>();
 
     private int runningCount;
     private int callbackCount;
@@ -55,10 +53,6 @@ final class BlobVerifier {
 
     /** As {@link BlobStore#verifyBlob}, but ignores pending writes. */
     void verifyBlob(Digest digest, Consumer<CopyState> callback) {
-        verifyBlob(digest, false, callback);
-    }
-
-    void verifyBlob(Digest digest, boolean bypassesCache, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
         if (copy == null
                 || callbackCount >= MAX_CALLBACK_COUNT
@@ -67,7 +61,7 @@ final class BlobVerifier {
             return;
         }
         Request request = getUnstartedRequest(copy);
-        request.bypassesCache |= bypassesCache;
+
         request.callbacks.add(callback);
         callbackCount++;
         startReads();
@@ -85,7 +79,7 @@ final class BlobVerifier {
 
     /** An answer must rest on reads that began after the call. */
     private Request getUnstartedRequest(Copy copy) {
-        Request latest = largeBlobRequests.get(copy);
+        Request latest = latestRequests.get(copy);
         if (latest != null && latest.verification == null) {
             return latest;
         }
@@ -95,9 +89,7 @@ final class BlobVerifier {
         } else {
             latest.successor = request;
         }
-        if (copy.hasOwnFile()) {
-            largeBlobRequests.put(copy, request);
-        }
+        latestRequests.put(copy, request);
         return request;
     }
 
@@ -144,21 +136,21 @@ final class BlobVerifier {
 
     private Verification getOrCreateVerification(Request request) {
         if (request.verification == null) {
-            request.verification = new Verification(context, request.copy, request.bypassesCache);
+            request.verification = new Verification(context, request.copy);
         }
         return request.verification;
     }
 
     /** Starts again if {@code state} is null, since the copy has moved. */
     private void completeRequest(Request request, @Nullable CopyState state) {
-        largeBlobRequests.remove(request.copy, request);
+        latestRequests.remove(request.copy, request);
         if (request.successor != null) {
             queue.add(request.successor);
         }
         callbackCount -= request.callbacks.size();
         for (Consumer<CopyState> callback : request.callbacks) {
             if (state == null) {
-                verifyBlob(request.copy.digest(), request.bypassesCache, callback);
+                verifyBlob(request.copy.digest(), callback);
             } else {
                 callback.accept(state);
             }

@@ -136,7 +136,7 @@ final class Scrubber {
                 if (remainingBytes <= 0) {
                     return verifications;
                 } else if (copy != null) {
-                    verifications.add(new Verification(context, copy, true));
+                    verifications.add(new Verification(context, copy));
                     lastSequence = copy.sequence();
                     remainingBytes -= Verification.getChargeBytes(copy);
                 }

@@ -110,7 +110,7 @@ public final class SegmentStore implements BlobStore {
                         ? Scrubber.Position.START
                         : new Scrubber.Position(checkpoint.scrubPartition(), checkpoint.scrubSequence()));
         reader = new BlobReader(context, handles, verifier);
-        duplicateFilter = new DuplicateFilter(context, reader, commits, declarations);
+        duplicateFilter = new DuplicateFilter(context, verifier, commits, declarations);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
         recovered.unindexedFiles().forEach(reclaimer::addReleasedLog);
@@ -270,16 +270,7 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void verifyBlob(Digest digest, Consumer<CopyState> callback) {
-        verifyCopy(digest, false, callback);
-    }
-
-    @Override
-    public void verifyBlobOnDevice(Digest digest, Consumer<CopyState> callback) {
-        verifyCopy(digest, true, callback);
-    }
-
-    private void verifyCopy(Digest digest, boolean bypassesCache, Consumer<CopyState> callback) {
-        verifier.verifyBlob(digest, bypassesCache, state -> {
+        verifier.verifyBlob(digest, state -> {
             if (state == CopyState.DURABLE) {
                 declarations.awaitExemptions(
                         result -> callback.accept(result == WriteResult.OK ? getCopyState(digest) : CopyState.PENDING));

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The comparison of one copy with its SHA-256 digest, a chunk at a time. It opens the file by name, since an open handle
- * would hide that the file is deleted. Used by the loop or by one task at a time.
+ * would hide that the file is deleted, and reads past the page cache, which would hide damage on the device. Used by the loop or by one task at a time.
  */
 final class Verification {
     /** A small blob costs a seek, so it is charged as this many bytes. */
@@ -29,7 +29,6 @@ final class Verification {
     private final StoreContext context;
     private final MessageDigest hasher = Digest.createHasher();
     private final boolean wasDamaged;
-    private final boolean bypassesCache;
     private int chunkIndex;
 
     /** The chunk that failed last is read first, so that lasting damage to a large blob costs one read to confirm. */
@@ -38,12 +37,10 @@ final class Verification {
     private @Nullable CopyState result;
     private String cause = StoreContext.INVALID_RECORD;
 
-    /** A damaged copy is read from the device even without {@code bypassesCache}, since intact cached pages must not clear it. */
-    Verification(StoreContext context, Copy copy, boolean bypassesCache) {
+    Verification(StoreContext context, Copy copy) {
         this.context = context;
         this.copy = copy;
         wasDamaged = context.index().isDamaged(copy);
-        this.bypassesCache = bypassesCache || wasDamaged;
         chunkIndex = wasDamaged ? context.index().getDamagedChunkIndex(copy) : 0;
         isRetryingChunk = chunkIndex > 0;
     }
@@ -64,9 +61,7 @@ final class Verification {
                         verification -> verification.copy.getFileName(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((fileName, fileVerifications) -> {
                     try (DiskFile file = disk.openFile(fileName)) {
-                        if (fileVerifications.stream().anyMatch(verification -> verification.bypassesCache)) {
-                            file.bypassCache();
-                        }
+                        file.bypassCache();
                         fileVerifications.forEach(verification -> verification.verifyNextChunk(file));
                     } catch (IOException e) {
                         fileVerifications.forEach(verification -> verification.recordFailure(e));

@@ -63,6 +63,25 @@ final class DuplicateWriteTest {
     }
 
     @Test
+    void replacesCopyThatIsIntactOnlyInThePageCache() {
+        TestBlob blob = fixture.storeBlob(100);
+        LogPosition oldEnd = fixture.store.getLogEnd(blob.getPartition());
+        fixture.disk.corruptBlobOnDevice(blob.digest(), blob.content());
+
+        assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
+
+        assertThat(fixture.listLog(blob.getPartition(), oldEnd)).containsExactly(blob.digest());
+    }
+
+    @Test
+    void verifiesNoCopyByThePageCache() {
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.disk.corruptBlobOnDevice(blob.digest(), blob.content());
+
+        assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DAMAGED);
+    }
+
+    @Test
     void acknowledgesNothingInDeletedActiveSegment() throws IOException {
         TestBlob blob = fixture.storeBlob(100);
         fixture.disk.deleteFile(FileNames.formatSegment(1));

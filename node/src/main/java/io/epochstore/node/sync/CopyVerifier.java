@@ -82,7 +82,7 @@ final class CopyVerifier {
             for (LogPage.Entry entry : batch) {
                 countdown.increment();
                 long deferredBytes = getDeferredChargeBytes(entry);
-                store.verifyBlobOnDevice(entry.digest(), state -> {
+                store.verifyBlob(entry.digest(), state -> {
                     if (state != CopyState.DURABLE) {
                         unverified.add(entry);
                     } else if (deferredBytes > 0) {
