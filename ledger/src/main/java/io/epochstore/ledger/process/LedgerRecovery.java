@@ -109,14 +109,15 @@ final class LedgerRecovery {
 
     /**
      * The end of a survivor's log may never have been committed, and the lost members may have decided those epochs
-     * otherwise. Only a node's map shows that such changes took effect, and their history entries are never published.
+     * otherwise. A node's map shows that equal placements took effect, but not by which request. So only the ledger's own
+     * decisions are resumed, and their history entries are never published.
      */
     private static LedgerState selectState(LogTail tail, @Nullable ClusterMap nodeMap) {
         LedgerState committed = tail.replayCommittedEntries();
         if (nodeMap == null || nodeMap.epoch() <= committed.getEpoch()) {
             return committed;
         }
-        LedgerState adopted = tail.replayLog(nodeMap.epoch());
+        LedgerState adopted = tail.replayOwnDecisions(nodeMap.epoch());
         return adopted.map().equals(nodeMap) ? adopted.withHistory(committed.recentHistory()) : committed;
     }
 

@@ -151,6 +151,34 @@ class LedgerRecoveryTest {
         }
     }
 
+    /** The lost members reached the nodes' map by another request, and the survivor's entry never took effect. */
+    @Test
+    void resumesNoUncommittedChangeWhoseMapANodeHas() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            StubNode node = ledger.startNodes(3).getFirst();
+            ledger.getEpoch(1);
+            ledger.stopMembers(1);
+            ledger.setScrubRate(2, 1);
+            long epoch = ledger.getEpoch(2);
+            waitUntil(() -> assertThat(node.getMap().epoch()).isEqualTo(epoch));
+            ledger.stopMembers(2, 3);
+            UncommittedEntries.appendCommand(
+                    ledger.getDirectory(1),
+                    new Command.ChangeSettings(0, new TreeMap<>(Map.of("scrub_rate", "1B")), "alice", "", "key"));
+            recoverMember(ledger, 4, ledger.getDirectory(1), Set.of());
+            ledger.startMembers(4);
+            ledger.setScrubRate(4, 2);
+
+            ledger.sendChange(4, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", "key")
+                    .requireStatus(200);
+
+            assertThat(ledger.awaitFresh(4, "/v1/settings")
+                            .at("/settings/scrub_rate")
+                            .asString())
+                    .isEqualTo("1B");
+        }
+    }
+
     private static long recoverMember(TestLedger ledger, int member, Path source, Set<String> absentNodeNames)
             throws IOException {
         return LedgerProcess.recoverDirectory(ledger.getConfig(member), source, List.of(), absentNodeNames);

@@ -8,6 +8,7 @@ import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.LogSummary.Witness;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
+import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.StateMachine;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -40,29 +42,22 @@ public final class LogTail {
         this.summaryCache = summaryCache;
     }
 
-    /** Returns the last state up to {@code maxEpoch}, or the applied one if that is later. */
-    public LedgerState replayLog(long maxEpoch) {
-        LedgerState state = applied.state();
-        for (LogEntryProto entry : entries) {
-            LedgerState next = applyEntry(state, entry);
-            if (next.getEpoch() > maxEpoch) {
-                break;
-            }
-            state = next;
-        }
-        return state;
+    /** Returns the first state that reaches {@code epoch}, or else the last one. */
+    public LedgerState replayLog(long epoch) {
+        return replayWhile((state, _) -> state.getEpoch() < epoch);
     }
 
-    /** Returns the last state that the log shows to be committed. A sole voter commits all that it has stored. */
+    /** Returns the last state that the log shows to be committed. */
     public LedgerState replayCommittedEntries() {
-        long committedIndex = voterSet.listAllVoters().size() == 1 ? Long.MAX_VALUE : findCommittedIndex();
-        LedgerState state = applied.state();
-        for (LogEntryProto entry : entries) {
-            if (entry.getIndex() <= committedIndex) {
-                state = applyEntry(state, entry);
-            }
-        }
-        return state;
+        long committedIndex = findFinalIndex();
+        return replayWhile((_, entry) -> entry.getIndex() <= committedIndex);
+    }
+
+    /** Continues {@link #replayCommittedEntries} up to the first state of {@code epoch}, but not past an operator's change. */
+    public LedgerState replayOwnDecisions(long epoch) {
+        long committedIndex = findFinalIndex();
+        return replayWhile((state, entry) ->
+                entry.getIndex() <= committedIndex || (state.getEpoch() < epoch && !isOperatorChange(entry)));
     }
 
     public LogSummary summarizeLog() {
@@ -102,6 +97,35 @@ public final class LogTail {
 
     EntryId getLastEntry() {
         return entries.isEmpty() ? applied.entry() : RatisTypes.toEntryId(TermIndex.valueOf(entries.getLast()));
+    }
+
+    /** Applies the entries while {@code condition} holds for the state and the entry that follows it. */
+    private LedgerState replayWhile(BiPredicate<LedgerState, LogEntryProto> condition) {
+        LedgerState state = applied.state();
+        for (LogEntryProto entry : entries) {
+            if (!condition.test(state, entry)) {
+                break;
+            }
+            state = applyEntry(state, entry);
+        }
+        return state;
+    }
+
+    private boolean isOperatorChange(LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry()
+                && switch (stateMachine.processEntry(entry, CommandEntry::command)) {
+                    case Command.SubmitOperation _,
+                            Command.CancelOperation _,
+                            Command.ChangeSettings _,
+                            Command.CommitVersion _,
+                            Command.RecordChangeResult _ -> true;
+                    default -> false;
+                };
+    }
+
+    /** Returns the index up to which no entry can be replaced. A sole voter commits all that it has stored. */
+    private long findFinalIndex() {
+        return voterSet.listAllVoters().size() == 1 ? Long.MAX_VALUE : findCommittedIndex();
     }
 
     private long findCommittedIndex() {
