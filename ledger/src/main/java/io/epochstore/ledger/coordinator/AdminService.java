@@ -128,8 +128,15 @@ final class AdminService implements LedgerAdmin {
                 () -> commitChange(
                         command,
                         callback,
-                        _ -> callback.accept(
-                                new AdminResult.Success<>(ledger.getMap().settings()))));
+                        _ -> callback.accept(new AdminResult.Success<>(getResultingSettings(command)))));
+    }
+
+    /** Returns the settings after the first attempt of {@code command}, or the present ones if its result is not stored. */
+    private Settings getResultingSettings(Command command) {
+        ChangeKey key = ChangeKey.findKey(command);
+        return key != null && ledger.getState().findChangeResult(key) instanceof ChangeResult.SettingsChanged changed
+                ? changed.settings()
+                : ledger.getMap().settings();
     }
 
     @Override

@@ -29,7 +29,11 @@ final class ChangeDeduplication {
             case Outcome.Rejected rejection -> normalizeRejection(command, rejection);
             case Outcome.Decided(Operation operation) ->
                 new ChangeResult.Decided(operation.id(), operation.state() == OperationState.REFUSED);
-            default -> new ChangeResult.Applied();
+            default ->
+                command instanceof Command.ChangeSettings
+                        ? new ChangeResult.SettingsChanged(
+                                transition.state().map().settings())
+                        : new ChangeResult.Applied();
         };
         if (stored != null) {
             // The execution only supplies the message, if the cause still holds. Its state is discarded.
@@ -87,7 +91,10 @@ final class ChangeDeduplication {
 
     private static Transition replayResult(LedgerState state, ChangeResult result) {
         Outcome outcome = switch (result) {
-            case ChangeResult.Applied _, ChangeResult.Started _, ChangeResult.MembersChanged _ -> Outcome.APPLIED;
+            case ChangeResult.Applied _,
+                    ChangeResult.Started _,
+                    ChangeResult.MembersChanged _,
+                    ChangeResult.SettingsChanged _ -> Outcome.APPLIED;
             case ChangeResult.Rejected(RejectionCode code, String message) ->
                 new Outcome.Rejected(
                         code,

@@ -21,7 +21,7 @@ public record ChangeKey(String idempotencyKey, Digest requestDigest) {
     }
 
     /** Returns null unless {@code command} is an operator's change with an idempotency key. */
-    static @Nullable ChangeKey findKey(Command command) {
+    public static @Nullable ChangeKey findKey(Command command) {
         return switch (command) {
             case Command.SubmitOperation submit -> {
                 OperationRequest request = submit.request();

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.state;
 
 import io.epochstore.core.codec.Tag;
+import io.epochstore.core.settings.Settings;
 
 /** What the first attempt of a change has decided for all attempts with its {@link ChangeKey}. */
 public sealed interface ChangeResult {
@@ -27,6 +28,10 @@ public sealed interface ChangeResult {
     /** A change of the members has taken effect. */
     @Tag(5)
     record MembersChanged() implements ChangeResult {}
+
+    /** A change of the settings has taken effect, and has left {@code settings}. */
+    @Tag(6)
+    record SettingsChanged(Settings settings) implements ChangeResult {}
 
     default boolean isRefusal() {
         return this instanceof Rejected || (this instanceof Decided decided && decided.isRefused());

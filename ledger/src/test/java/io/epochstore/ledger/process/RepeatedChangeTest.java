@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** An attempt that arrives after another attempt of its change was answered, as a paused member delivers it. */
 class RepeatedChangeTest {
@@ -63,6 +64,22 @@ class RepeatedChangeTest {
             assertThat(ledger.awaitFresh(1, "/v1/operations").get("operations")).hasSize(1);
             assertThat(ledger.awaitFresh(1, "/v1/ledger/members").get("members"))
                     .hasSize(4);
+        }
+    }
+
+    @Test
+    void answersARepeatedChangeOfSettingsWithTheValuesOfItsFirstAttempt() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            JsonNode first = ledger.sendChange(1, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", "key")
+                    .requireStatus(200);
+            ledger.sendChange(1, "PATCH", "/v1/settings", "{'scrub_rate': '2B', 'repair_delay': '77m'}")
+                    .requireStatus(200);
+
+            JsonNode repeat = ledger.sendChange(2, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", "key")
+                    .requireStatus(200);
+
+            assertThat(repeat.at("/settings/scrub_rate").asString()).isEqualTo("1B");
+            assertThat(repeat).isEqualTo(first);
         }
     }
 
