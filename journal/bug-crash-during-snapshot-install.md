@@ -9,4 +9,4 @@ closed too: it restores a snapshot directory that was renamed away, and the lead
 
 **Cost.** None.
 
-**Test.** `MemberLifeCycleTest.appendsAfterACrashThatLeftItsLogBehindItsSnapshot`. The order of the configuration has no test.
+**Test.** `MemberLifeCycleTest.appendsAfterACrashThatLeftItsLogBehindItsSnapshot`. `storesTheLeadersVotersBeforeItsSnapshot` has the order of the configuration.

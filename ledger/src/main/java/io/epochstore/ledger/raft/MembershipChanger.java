@@ -24,11 +24,19 @@ import org.slf4j.LoggerFactory;
 
 /** Checks and commits changes of the voters, on the leader. Its methods block. */
 final class MembershipChanger {
+    private static final class StalledVoterException extends IOException {
+        StalledVoterException(String message) {
+            super(message);
+        }
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);
     private static final int MAX_VOTER_COUNT = 7;
 
     /** A new member has just started, and loads its code for the first answer. Its silence is a final refusal. */
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(20);
 
     private final RatisReplica replica;
     private final MemberClient client;
@@ -148,18 +156,39 @@ final class MembershipChanger {
                 if (step.size() < current.size()) {
                     HistoryHandover.awaitCopies(client, current, next);
                 }
-                replica.changeVoters(current, step);
+                commitStep(current, step);
                 current = step;
             } while (!Set.copyOf(current).equals(Set.copyOf(next)));
             LOG.info(
                     "changed the voters to {}", next.stream().map(Voter::raftId).toList());
         } catch (IOException e) {
-            Kind kind = e instanceof HistoryHandover.IncompleteException
+            Kind kind = e instanceof HistoryHandover.IncompleteException || e instanceof StalledVoterException
                     ? Kind.UNSAFE
                     : RatisReplica.classifyChangeFailure(e);
             throw new MembershipException(
                     current.equals(initial) ? kind : Kind.OUTCOME_UNKNOWN,
                     "the change of members did not complete: " + e.getMessage());
+        }
+    }
+
+    /**
+     * Ratis abandons a new voter that accepts no entry for 5 s, which is the case until its admission. That has no effect, so the
+     * step is repeated while the new voter still answers.
+     */
+    private void commitStep(List<Voter> current, List<Voter> step) throws IOException {
+        long term = replica.getTerm();
+        long deadlineNanos = System.nanoTime() + ADMISSION_TIMEOUT.toNanos();
+        List<MemberAddress> newAddresses = step.stream()
+                .filter(voter -> !current.contains(voter))
+                .map(Voter::address)
+                .toList();
+        while (!replica.tryChangeVoters(current, step)) {
+            if (System.nanoTime() - deadlineNanos >= 0
+                    || client.collectStatuses(newAddresses, ANSWER_TIMEOUT).isEmpty()
+                    || replica.getTerm() != term) {
+                throw new StalledVoterException(
+                        "%s accepts no entries; its /readyz names the cause".formatted(newAddresses));
+            }
         }
     }
 

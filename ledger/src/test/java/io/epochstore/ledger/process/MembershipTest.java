@@ -120,6 +120,27 @@ class MembershipTest {
         }
     }
 
+    /** The new member answers, but finds the leader only through a member that starts after Ratis's staging timeout. */
+    @Test
+    void addsAMemberWhoseAdmissionIsSlow() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.stopMembers(3);
+            ledger.waitUntilReady(1, 2);
+            ledger.setSeeds(3);
+            ledger.startMembers(4);
+            ledger.setSeeds(1, 2, 3);
+            CompletableFuture<TestLedger.Reply> reply = CompletableFuture.supplyAsync(
+                    () -> ledger.sendChange(
+                            1, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(4))),
+                    Thread::startVirtualThread);
+            Thread.sleep(Duration.ofSeconds(7));
+
+            ledger.startMembers(3);
+
+            assertThat(reply.get().requireStatus(200).get("members")).hasSize(4);
+        }
+    }
+
     @Test
     void bringsMembersUpFromASnapshotWithTheWholeHistory() throws IOException {
         int epochCount = 4300;

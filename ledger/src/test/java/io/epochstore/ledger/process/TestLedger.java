@@ -69,6 +69,7 @@ final class TestLedger implements AutoCloseable {
     private final List<StubNode> nodes = new ArrayList<>();
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private volatile int[] seeds = {1, 2, 3};
 
     TestLedger(Path directory) {
         this(directory, null);
@@ -139,7 +140,8 @@ final class TestLedger implements AutoCloseable {
     }
 
     LedgerConfig getConfig(int member) {
-        List<MemberAddress> founders = List.of(getAddress(1), getAddress(2), getAddress(3));
+        List<MemberAddress> founders =
+                IntStream.of(seeds).mapToObj(this::getAddress).toList();
         return new LedgerConfig(
                 clusterId,
                 getAddress(member),
@@ -149,6 +151,11 @@ final class TestLedger implements AutoCloseable {
                 credentials,
                 Map.of(Role.ADMIN, TOKEN),
                 false);
+    }
+
+    /** Sets the members that the configuration of a starting member lists. */
+    void setSeeds(int... members) {
+        seeds = members.clone();
     }
 
     LedgerProcess getProcess(int member) {

@@ -261,12 +261,21 @@ public final class RatisReplica implements Closeable {
         }
     }
 
+    /** As {@link #changeVoters}, but returns false, with the voters unchanged, if a new one has stopped accepting entries. */
+    public boolean tryChangeVoters(List<Voter> expectedVoters, List<Voter> newVoters) throws IOException {
+        try {
+            changeVoters(expectedVoters, newVoters);
+            return true;
+        } catch (ReconfigurationTimeoutException _) {
+            return false;
+        }
+    }
+
     /** Returns the meaning of an exception of {@link #changeVoters}. */
     public static MembershipException.Kind classifyChangeFailure(IOException failure) {
         return switch (failure) {
             case ReconfigurationInProgressException _, SetConfigurationException _ ->
                 MembershipException.Kind.CHANGE_IN_PROGRESS;
-            case ReconfigurationTimeoutException _ -> MembershipException.Kind.UNSAFE;
             default -> MembershipException.Kind.OUTCOME_UNKNOWN;
         };
     }

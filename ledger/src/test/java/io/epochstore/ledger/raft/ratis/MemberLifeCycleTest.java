@@ -261,6 +261,32 @@ class MemberLifeCycleTest {
         }
     }
 
+    /** A failure of the installation stands for a crash during it. */
+    @Test
+    void storesTheLeadersVotersBeforeItsSnapshot() throws IOException {
+        byte[] damagedSnapshot = SNAPSHOT.clone();
+        damagedSnapshot[SNAPSHOT.length / 2] ^= 1;
+        LogEntryProto configuration = createConfigurationEntry(50, List.of(leader, member, peer));
+        byte[] request =
+                InstallSnapshotRequestProto.parseFrom(
+                                createSnapshotCall(100, damagedSnapshot).message())
+                        .toBuilder()
+                        .setLastRaftConfigurationLogEntryProto(configuration)
+                        .build()
+                        .toByteArray();
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> getDivision(replica).getInfo().getLastAppliedIndex() == 0);
+
+            assertThatThrownBy(() ->
+                            replica.handleCall(new CallRatis(member.raftId(), RatisMethod.INSTALL_SNAPSHOT, request)))
+                    .hasMessageContaining("checksum mismatch");
+
+            assertThat(getGroupDirectory().resolve("current/raft-meta.conf"))
+                    .hasBinaryContent(configuration.toByteArray());
+        }
+    }
+
     /** The second case has also crashed between the two renames of a later installation. */
     @ParameterizedTest
     @ValueSource(strings = {"sm", "sm.tmp20270101"})
