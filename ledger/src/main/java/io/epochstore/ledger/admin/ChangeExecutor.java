@@ -74,7 +74,10 @@ final class ChangeExecutor {
     byte[] serveChange(byte[] request) {
         Change.Reply reply;
         try {
-            reply = executeChange(Change.CODEC.decode(request));
+            Change change = Change.CODEC.decode(request);
+            reply = change instanceof Change.SubmitOperation operation && operation.isDryRun()
+                    ? executeChange(change)
+                    : executeFencedChange(change);
         } catch (HttpException e) {
             reply = createErrorReply(e);
         } catch (IOException e) {
@@ -102,7 +105,6 @@ final class ChangeExecutor {
     }
 
     private Change.Reply executeChange(Change change) throws IOException {
-        requireNotSuperseded(change);
         return switch (change) {
             case Change.SubmitOperation(OperationRequest request, boolean isDryRun) ->
                 createOperationReply(
@@ -126,19 +128,20 @@ final class ChangeExecutor {
         };
     }
 
-    private void requireNotSuperseded(Change change) {
-        List<String> lostNodeNames = List.of();
-        if (change instanceof Change.SubmitOperation(OperationRequest request, boolean isDryRun)) {
-            if (isDryRun) {
-                return;
-            }
-            lostNodeNames = request.type() == OperationType.DECLARE_LOSS ? request.nodeNames() : List.of();
-        }
+    /** Reads the storage nodes' marks before {@code change}, and raises them before its result is known to the caller. */
+    private Change.Reply executeFencedChange(Change change) throws IOException {
+        List<String> lostNodeNames = change instanceof Change.SubmitOperation operation
+                        && operation.request().type() == OperationType.DECLARE_LOSS
+                ? operation.request().nodeNames()
+                : List.of();
         try {
             context.member().checkNotSuperseded(lostNodeNames);
         } catch (IOException e) {
             throw AdminErrors.createRejection(RejectionCode.NO_QUORUM, e.getMessage() + "; this attempt has no effect");
         }
+        Change.Reply reply = executeChange(change);
+        context.member().markAppliedEntry();
+        return reply;
     }
 
     private <T> T awaitValue(BiConsumer<LedgerAdmin, Consumer<AdminResult<T>>> call) throws IOException {

@@ -10,6 +10,7 @@ import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.Voter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,21 @@ final class MarkConfirmer {
             }
             lastFailure = new Failure(decision.mark(), cause);
             throw e;
+        }
+    }
+
+    /**
+     * Has a write quorum of the nodes store the mark of the applied entry, if they answer. A supermajority's decision needs that
+     * only to outlast two old disks, so a failure is no error. Blocks.
+     */
+    void markAppliedEntry() {
+        try {
+            Decision decision = new Decision(replica.getApplied().entry().toMark(), replica.getVoterSet(), Map.of());
+            witnesses.raiseMarks(decision, replica.getTail().summarizeLog());
+        } catch (IOException e) {
+            LOG.debug("cannot store the mark of the applied entry", e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ final class PublicationGate {
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(250);
 
     /** Each retains a state. A longer backlog is delivered as its last state, like a snapshot. */
     private static final int MAX_PENDING_ENTRIES = 128;
@@ -40,6 +42,8 @@ final class PublicationGate {
     private final Deque<Entry> pendingEntries = new ArrayDeque<>();
     private @Nullable ClusterMap recordedMap;
     private @Nullable ClusterMap confirmedMap;
+    private volatile MemberRequest.@Nullable ConfirmMap lastConfirmation;
+    private long releasedIndex = -1;
     private boolean isLogLoaded;
 
     PublicationGate(
@@ -89,6 +93,55 @@ final class PublicationGate {
         }
     }
 
+    /** While this member leads, repeats its last confirmation for the followers that cannot call it. Never returns. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The next announcement replaces a lost one.
+    void announceConfirmations() throws InterruptedException {
+        while (true) {
+            MemberRequest request = lastConfirmation;
+            if (request != null && replica.isLeader()) {
+                for (Voter voter : listOtherVoters(replica.getVoterSet())) {
+                    client.startCall(
+                            voter.address(), Lane.INTERACTIVE, request, MemberReply.Payload.class, CALL_TIMEOUT);
+                }
+            }
+            Thread.sleep(ANNOUNCEMENT_INTERVAL);
+        }
+    }
+
+    /** Delivers the entries up to the map of {@code epoch}, if that is pending and has {@code checksum}. */
+    void acceptConfirmation(long epoch, long checksum) throws IOException {
+        AppliedState pending = findPendingState(epoch);
+        if (pending != null) {
+            MemberReply.MapChecksum own = checksums.awaitChecksum(epoch);
+            if (own.value() == checksum) {
+                recordConfirmation(epoch, own);
+                releaseEntries(pending);
+            }
+        }
+    }
+
+    private synchronized @Nullable AppliedState findPendingState(long epoch) {
+        return pendingEntries.stream()
+                .map(Entry::applied)
+                .filter(applied -> applied.state().getEpoch() == epoch)
+                .reduce((_, later) -> later)
+                .orElse(null);
+    }
+
+    private synchronized void recordConfirmation(long epoch, MemberReply.MapChecksum own) {
+        checksums.confirmChecksum(epoch, own);
+        MemberRequest.ConfirmMap last = lastConfirmation;
+        if (last == null || last.epoch() < epoch) {
+            lastConfirmation = new MemberRequest.ConfirmMap(epoch, own.value());
+        }
+    }
+
+    private List<Voter> listOtherVoters(VoterSet voterSet) {
+        return voterSet.listAllVoters().stream()
+                .filter(voter -> !voter.address().equals(replica.getSelf().address()))
+                .toList();
+    }
+
     private synchronized AppliedState awaitPendingState() throws InterruptedException {
         while (pendingEntries.isEmpty()) {
             wait();
@@ -98,8 +151,13 @@ final class PublicationGate {
 
     @SuppressWarnings("ReferenceEquality") // An entry without an epoch keeps the same immutable map.
     private synchronized void releaseEntries(AppliedState confirmed) {
-        confirmedMap = confirmed.state().map();
         long confirmedIndex = confirmed.entry().index();
+        // This member's own confirmation and the leader's may overlap.
+        if (confirmedIndex <= releasedIndex) {
+            return;
+        }
+        releasedIndex = confirmedIndex;
+        confirmedMap = confirmed.state().map();
         if (pendingEntries.getFirst().applied.entry().index() > confirmedIndex) {
             // The backlog was dropped during the confirmation.
             observer.acceptApplied(confirmed, null);
@@ -110,6 +168,7 @@ final class PublicationGate {
                 return;
             }
             observer.acceptApplied(entry.applied, entry.transition);
+            releasedIndex = Math.max(releasedIndex, entry.applied.entry().index());
         }
     }
 
@@ -122,8 +181,7 @@ final class PublicationGate {
             agreeingVoters.add(replica.getSelf());
             CompletableFuture<Boolean> result = new CompletableFuture<>();
             MemberRequest request = new MemberRequest.GetMapChecksum(epoch);
-            CompletableFuture<?>[] calls = voterSet.listAllVoters().stream()
-                    .filter(voter -> !voter.address().equals(replica.getSelf().address()))
+            CompletableFuture<?>[] calls = listOtherVoters(voterSet).stream()
                     .map(voter -> client.startCall(
                                     voter.address(),
                                     Lane.INTERACTIVE,
@@ -144,7 +202,7 @@ final class PublicationGate {
             if (!MemberClient.awaitResult(result)) {
                 return false;
             }
-            checksums.confirmChecksum(epoch, own);
+            recordConfirmation(epoch, own);
             return true;
         } catch (IOException _) {
             return false;

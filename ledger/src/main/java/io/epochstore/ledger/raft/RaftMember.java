@@ -147,6 +147,7 @@ public final class RaftMember implements Closeable {
         startTask(this::superviseRatis);
         startTask(supervisor::measureRoundTrips);
         startTask(publicationGate::deliverEntries);
+        startTask(publicationGate::announceConfirmations);
         startTask(proposer::publishChecksums);
         startTask(epochClaims::verifyClaims);
         startTask(() -> {
@@ -262,6 +263,11 @@ public final class RaftMember implements Closeable {
         supersession.checkBeforeChange(lostNodeNames);
     }
 
+    /** On the leader, follows an operator's change; see {@link MarkConfirmer#markAppliedEntry}. */
+    public void markAppliedEntry() {
+        confirmer.markAppliedEntry();
+    }
+
     /** On the leader, adds and removes members one at a time, if its term and voters are those of {@code expectedStatus}. */
     public void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
             throws MembershipException {
@@ -326,6 +332,10 @@ public final class RaftMember implements Closeable {
                 Objects.requireNonNullElse(
                         checksums.computeChecksum(index), new MemberReply.Failure("no checksum of index=" + index));
             case MemberRequest.GetMapChecksum(long epoch) -> mapChecksums.awaitChecksum(epoch);
+            case MemberRequest.ConfirmMap(long epoch, long checksum) -> {
+                publicationGate.acceptConfirmation(epoch, checksum);
+                yield new MemberReply.Payload(new byte[0]);
+            }
             case MemberRequest.ReportDivergence(String raftId, String description) -> {
                 if (raftId.equals(replica.getSelf().raftId())) {
                     host.terminate(divergenceMarker.recordDivergence(description));

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.ledger.raft.RaftMember;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
@@ -108,6 +111,22 @@ class MemberDivergenceTest {
             });
 
             assertThat(readSettings(ledger, diverged)).contains("repair_delay").doesNotContain("77m");
+        }
+    }
+
+    @Test
+    void publishesTheMapsOnAFollowerThatCannotCallAnyMember() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = pinLeader(ledger);
+            int follower = leader % 3 + 1;
+            Object client = readField(getMember(ledger, follower), "client");
+            Transport blockedTransport =
+                    (_, _, _, _, handler) -> handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "blocked"));
+            getField(client, "transport").set(client, blockedTransport);
+
+            ledger.setScrubRate(leader, 1);
+
+            waitUntil(() -> assertThat(readSettings(ledger, follower)).contains("\"1B\""));
         }
     }
 

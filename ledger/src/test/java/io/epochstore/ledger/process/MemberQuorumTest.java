@@ -92,6 +92,28 @@ class MemberQuorumTest {
     }
 
     @Test
+    void waitsWithTwoOldDisksAlthoughTheNodesHaveForgottenTheEpochOfAChange() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startNodes(3);
+            ledger.stopMembers(1, 2, 3);
+            ledger.saveDisk(1);
+            ledger.saveDisk(2);
+            ledger.startMembers(1, 2, 3);
+            ledger.waitUntilReady(1, 2, 3);
+            ledger.setScrubRate(1, 1);
+            ledger.stopMembers(1, 2, 3);
+            nodes.forEach(node -> node.setAnsweredEpochOffset(-1));
+            nodes.forEach(node -> node.setReportedEpochOffset(-1));
+            ledger.restoreDisk(1);
+            ledger.restoreDisk(2);
+
+            ledger.startMembers(1, 2);
+
+            ledger.waitForObstacle(1, "a storage node holds the mark");
+        }
+    }
+
+    @Test
     void decidesNothingWithABareMajorityAndTooFewNodes() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             List<StubNode> nodes = ledger.startNodes(3);

@@ -65,4 +65,9 @@ public sealed interface MemberRequest {
     @Tag(12)
     @Since(3)
     record GetMapChecksum(long epoch) implements MemberRequest {}
+
+    /** Tells a follower that a majority has {@code checksum} for the map of {@code epoch}. Answered by an empty payload. */
+    @Tag(13)
+    @Since(3)
+    record ConfirmMap(long epoch, long checksum) implements MemberRequest {}
 }
