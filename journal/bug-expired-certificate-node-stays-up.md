@@ -6,5 +6,7 @@
 - **Fix.** The same. A member also keeps reporting a certificate that had expired when its node fell silent, until that member restarts.
 - **Cost.** None. No format changes.
 - **Test.** `RotationTest.revokedMachineIsExcludedWithoutAFailedRequest`, which again requires `DOWN` before the key is replaced, and `FailureDetectorTest.onlyAnExpiredCertificateIsReportedForASilentNode`.
-- **Still open.** After the fix the script passed twice, and failed once at a load average of about 150. The cause is unconfirmed. By reading, one round of
-  `PeerSurvey` without enough answers restarts the outage's timer.
+- **Second cause.** The script then still failed in some runs under load. The guess was that a round without enough answers restarts the outage's timer. A log of each
+  round showed otherwise: 3 of 4 peers reached the node in every round. They had connected before the script shortened its certificate, and their pings kept those
+  connections open. The node's own connections had closed, so it refused all writes. It now [fails its pings for the lack of a lease](bug-node-without-tcp-egress-stays-up.md).
+  With all processes and a busy loop on one core, 4 of 4 runs passed; the log of the first shows that failure.

@@ -15,18 +15,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
  * Finds out whether most {@linkplain PeerEvidence observers} can use a node that is silent, is suspected by most, or has
  * failed a ping. In each round, a sample of them pings the node's RPC port. All nodes get the same sample, so that the
- * results of a network partition agree on the side that remains.
+ * results of a network partition agree on the side that remains. Where gossip gives no evidence, only a round with a
+ * <em>wide</em> sample confirms an outage or decides a dispute, since the small one may be mostly on the smaller side.
  */
 final class PeerSurvey {
     /** Two of three equal racks are a majority of this many observers and the node itself. */
     private static final int SAMPLE_SIZE = 9;
 
+    private static final int WIDE_SAMPLE_SIZE = 63;
+
     private static final int MAX_ROUNDS_PER_TICK = 2;
+
+    /** The mean limit, which only wide rounds reach. */
+    private static final int MAX_PINGS_PER_TICK = 36;
+
+    /** A single failure may be that of its sender. */
+    private static final int MIN_DISPUTING_FAILURES = 2;
+
+    /** How long all rounds are wide after one whose senders disagreed, which suggests a split. */
+    private static final long DISPUTE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The result of a node's latest round. */
     private enum Result {
@@ -80,11 +93,17 @@ final class PeerSurvey {
     private final Map<Integer, Target> targets = new TreeMap<>();
     private PeerEvidence peers;
 
+    /** The pings that earlier ticks have sent beyond {@link #MAX_PINGS_PER_TICK}, plus those of this tick. */
+    private int pingDebt;
+
+    private long disputeEndNanos;
+
     PeerSurvey(EventLoop loop, Transport transport, LocalLedger ledger, HeartbeatTable heartbeats) {
         this.loop = loop;
         this.transport = transport;
         this.ledger = ledger;
         this.heartbeats = heartbeats;
+        disputeEndNanos = loop.readNanos();
         peers = new PeerEvidence(ledger.getMap(), new TreeMap<>());
     }
 
@@ -100,6 +119,7 @@ final class PeerSurvey {
     void startDueRounds(PeerEvidence newPeers) {
         long nowNanos = loop.readNanos();
         peers = newPeers;
+        pingDebt = Math.max(0, pingDebt - MAX_PINGS_PER_TICK);
         targets.keySet().retainAll(peers.getObservations().keySet());
         List<Target> dueTargets = new ArrayList<>();
         for (int nodeId : peers.getObservations().keySet()) {
@@ -131,13 +151,20 @@ final class PeerSurvey {
     private void startRounds(List<Target> dueTargets, long nowNanos) {
         List<NodeInfo> sample = peers.sampleObservers(SAMPLE_SIZE);
         List<Integer> sampleIds = sample.stream().map(NodeInfo::id).toList();
-        dueTargets.stream()
+        List<Target> selectedTargets = dueTargets.stream()
                 .sorted(Comparator.<Target, Boolean>comparing(target -> target.result == Result.REACHED
                                 && peers.getObservation(target.nodeId).isServing())
                         .thenComparing(target -> !sampleIds.contains(target.nodeId))
                         .thenComparingLong(target -> target.dueNanos - nowNanos))
                 .limit(MAX_ROUNDS_PER_TICK)
-                .forEach(target -> new Round(target).sendPings(sample));
+                .toList();
+        for (Target target : selectedTargets) {
+            if (pingDebt < MAX_PINGS_PER_TICK) {
+                boolean needsWideSample = !peers.isAccused(target.nodeId)
+                        && (nowNanos - disputeEndNanos < 0 || (target.isFailing() && !target.isOutageConfirmed));
+                new Round(target).sendPings(needsWideSample ? peers.sampleObservers(WIDE_SAMPLE_SIZE) : sample);
+            }
+        }
     }
 
     /** Whether most observers reached the node in its latest round. */
@@ -190,6 +217,10 @@ final class PeerSurvey {
         private int senderCount;
         private int pendingCount;
         private boolean isComplete;
+        private boolean isWide;
+
+        /** 0 for an observer outside of the sample, in which its side already has its share. */
+        private int ownVoteCount;
 
         Round(Target target) {
             this.target = target;
@@ -212,6 +243,11 @@ final class PeerSurvey {
                     .filter(sender -> peers.getObservation(sender.id()).isServing())
                     .count();
             senderCount = senders.size();
+            pingDebt += senderCount;
+            isWide = sample.size()
+                    >= Math.min(WIDE_SAMPLE_SIZE, peers.listObservers().size());
+            boolean isObserver = peers.listObservers().stream().anyMatch(observer -> observer.id() == target.nodeId);
+            ownVoteCount = isObserver && senderCount == sample.size() ? 0 : 1;
             pendingCount = senderCount;
             target.isInFlight = true;
             for (NodeInfo sender : senders) {
@@ -238,6 +274,20 @@ final class PeerSurvey {
                 }
             }
             completeIfDecided();
+            if (pendingCount == 0) {
+                updateDispute();
+            }
+        }
+
+        /** Failures are mostly timeouts, which arrive after the successes have decided the round. */
+        private void updateDispute() {
+            int failureCount = failedReporters.size();
+            if (failureCount >= MIN_DISPUTING_FAILURES && failureCount < reporters.size()) {
+                disputeEndNanos = loop.readNanos() + DISPUTE_NANOS;
+                if (!isWide) {
+                    recordPingFailure(target.nodeId, startNanos);
+                }
+            }
         }
 
         private void completeIfDecided() {
@@ -261,7 +311,7 @@ final class PeerSurvey {
          * which has the reports of all observers and not those of a sample.
          */
         private boolean hasFailed(int failureCount, int reportCount) {
-            return failureCount == reportCount || (wasAccused ? 3 : 2) * failureCount > reportCount + 1;
+            return failureCount == reportCount || (wasAccused ? 3 : 2) * failureCount > reportCount + ownVoteCount;
         }
 
         private Result computeResult() {
@@ -304,7 +354,8 @@ final class PeerSurvey {
                     Math.max(ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT), PingHistory.MIN_OUTAGE_NANOS);
             target.outage.startTimer(startNanos);
             target.isOutageConfirmed = target.outage.hasHeldFor(true, timeoutNanos, loop.readNanos())
-                    && target.result == Result.CORROBORATED;
+                    && target.result == Result.CORROBORATED
+                    && (isWide || target.isOutageConfirmed);
             if (target.isOutageConfirmed) {
                 history.recordPortBlocked();
             }

@@ -133,6 +133,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     /** Whether the gossip and the pings of the first node fail to reach the second, although both run. */
     BiPredicate<FakeNode, FakeNode> isLinkBlocked = (_, _) -> false;
 
+    /** As {@link #isLinkBlocked}, for the pings alone. */
+    BiPredicate<FakeNode, FakeNode> isTcpBlocked = (_, _) -> false;
+
     private final RandomGenerator random = scheduler.splitRandom();
     private final int rackCount;
     private LedgerState state = LedgerState.EMPTY;
@@ -204,7 +207,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         Response response = canConnect.test(node) ? answerPing(node) : TIMEOUT;
         if (response instanceof Response.Pong && request instanceof Request.PingPeer(int peerId)) {
             FakeNode peer = nodes.get(state.map().getNode(peerId).name());
-            Response peerResponse = isLinkBlocked.test(node, peer) ? TIMEOUT : answerPing(peer);
+            Response peerResponse =
+                    isLinkBlocked.test(node, peer) || isTcpBlocked.test(node, peer) ? TIMEOUT : answerPing(peer);
             Response result =
                     new Response.PeerPinged(peerResponse instanceof Response.Failure failure ? failure : null);
             loop.schedule(

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.map.NodeHealth;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes whose heartbeats and gossip work, while their RPC ports may not. */
 class ReachabilityTest {
@@ -42,6 +46,40 @@ class ReachabilityTest {
                         .filter(entry -> entry.type().equals("down"))
                         .flatMap(entry -> entry.nodes().stream()))
                 .containsExactlyInAnyOrderElementsOf(blockedNames);
+    }
+
+    /** The racks of the smaller side have most or all of the first sample, or leave it nearly even. */
+    @ParameterizedTest
+    @CsvSource({
+        "20, 5, 0 1",
+        "14, 14, 0 2 3 5 7 8",
+        "19, 19, 1 3 5 7 9 11 13 15 17",
+        "100, 5, 0 1",
+        "100, 20, 1 3 5 7 10 12"
+    })
+    void exactlyTheSmallerSideOfATcpSplitIsDown(int nodeCount, int rackCount, String rackIndexes) {
+        CoordinatorFixture cluster = new CoordinatorFixture(nodeCount, rackCount);
+        List<String> racks = cluster.nodes.values().stream()
+                .map(peer -> peer.profile.rack())
+                .distinct()
+                .sorted()
+                .toList();
+        List<String> minorityRacks = Stream.of(rackIndexes.split(" "))
+                .map(index -> racks.get(Integer.parseInt(index)))
+                .toList();
+        Predicate<CoordinatorFixture.FakeNode> isInMinority = peer -> minorityRacks.contains(peer.profile.rack());
+
+        cluster.isTcpBlocked = (source, target) -> isInMinority.test(source) != isInMinority.test(target);
+        cluster.runSeconds(120);
+
+        assertThat(cluster.getState().recentHistory().stream()
+                        .filter(entry -> entry.type().equals("down"))
+                        .flatMap(entry -> entry.nodes().stream()))
+                .containsExactlyInAnyOrderElementsOf(cluster.nodes.keySet().stream()
+                        .filter(name -> isInMinority.test(cluster.nodes.get(name)))
+                        .toList());
+        assertThat(cluster.getState().recentHistory())
+                .noneMatch(entry -> entry.type().equals("up"));
     }
 
     @Test
