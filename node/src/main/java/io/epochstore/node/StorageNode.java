@@ -1,5 +1,7 @@
 package io.epochstore.node;
 
+import io.epochstore.core.Digest;
+import io.epochstore.core.LogPage;
 import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
@@ -307,7 +309,17 @@ public final class StorageNode implements RequestHandler {
                     sync.listLaggingPartitions(),
                     config.credentialStatus().get(),
                     config.bootId(),
-                    sync.listUnverifiedPartitions());
+                    sync.listUnverifiedPartitions(),
+                    listDamagedDigests());
+        }
+
+        private List<Digest> listDamagedDigests() {
+            long damagedCount = context.store().getStatus().damagedBlobCount();
+            return damagedCount == 0 || damagedCount > Heartbeat.MAX_DAMAGED_DIGESTS
+                    ? List.of()
+                    : context.store().listDamagedCopies(0, Heartbeat.MAX_DAMAGED_DIGESTS).stream()
+                            .map(LogPage.Entry::digest)
+                            .toList();
         }
 
         @Override

@@ -50,6 +50,7 @@ public sealed interface LedgerRequest extends Request {
      * @param credentials null without TLS
      * @param bootId of the node's machine, or null if that has none
      * @param unverifiedPartitions those that it has yet to verify for a node that enters maintenance in the map of {@code epoch}
+     * @param damagedDigests all of its damaged copies, or none if there are more than {@link #MAX_DAMAGED_DIGESTS}
      */
     @Tag(31)
     record Heartbeat(
@@ -67,9 +68,11 @@ public sealed interface LedgerRequest extends Request {
             List<Integer> laggingPartitions,
             @Nullable CredentialStatus credentials,
             @Since(3) @Nullable UUID bootId,
-            @Since(3) List<Integer> unverifiedPartitions)
+            @Since(3) List<Integer> unverifiedPartitions,
+            @Since(3) List<Digest> damagedDigests)
             implements LedgerRequest {
         public static final int MAX_UNAVAILABLE_DIGESTS = 64;
+        public static final int MAX_DAMAGED_DIGESTS = 256;
 
         /** Creates the heartbeat of a node without credentials. */
         public Heartbeat(
@@ -100,6 +103,7 @@ public sealed interface LedgerRequest extends Request {
                     laggingPartitions,
                     null,
                     null,
+                    List.of(),
                     List.of());
         }
     }

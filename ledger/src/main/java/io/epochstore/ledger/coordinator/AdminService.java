@@ -238,6 +238,11 @@ final class AdminService implements LedgerAdmin {
                 Math.max(ledger.getMap().settings().getValue(Setting.DOWN_TIMEOUT), NodeTracker.SILENCE_NANOS);
         for (NodeInfo node : ledger.getMap().nodes()) {
             if (node.state() == NodeState.RETIRED) {
+                // Its gateway still accepts tokens. The suffix keeps it apart from a node that has reused its name.
+                CredentialStatus status = heartbeats.findRetiredCredentials(node.id(), maxAgeNanos);
+                if (status != null) {
+                    statuses.put(node.name() + " (retired)", status);
+                }
                 continue;
             }
             NodeObservation observed = heartbeats.observeNode(node.id());

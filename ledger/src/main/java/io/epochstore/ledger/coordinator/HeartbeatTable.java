@@ -5,6 +5,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.message.CredentialStatus;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -12,13 +13,19 @@ import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
 import io.epochstore.ledger.state.LedgerState;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What heartbeats have told this member. Followers keep it too, so a new leader starts with all of it. */
 final class HeartbeatTable {
+    /** The last report of a retired node that runs on as a gateway. */
+    private record RetiredReport(CredentialStatus credentials, long arrivalNanos) {}
+
     private final EventLoop loop;
+    private final Map<Integer, RetiredReport> retiredReports = new TreeMap<>();
     private final NavigableMap<Integer, NodeTracker> trackers = new TreeMap<>();
     private ClusterMap trackedMap = LedgerState.EMPTY.map();
 
@@ -50,6 +57,7 @@ final class HeartbeatTable {
             return;
         }
         trackers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+        retiredReports.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
         for (NodeInfo node : map.nodes()) {
             if (node.state() == NodeState.RETIRED) {
                 trackers.remove(node.id());
@@ -63,6 +71,10 @@ final class HeartbeatTable {
     /** Returns false if the heartbeat is outdated or from a node that this member does not know. */
     boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat) {
         NodeTracker tracker = trackers.get(heartbeat.nodeId());
+        CredentialStatus credentials = heartbeat.credentials();
+        if (tracker == null && credentials != null && trackedMap.findNode(heartbeat.nodeId()) != null) {
+            retiredReports.put(heartbeat.nodeId(), new RetiredReport(credentials, loop.readNanos()));
+        }
         if (tracker == null || !tracker.recordHeartbeat(heartbeat, loop.readNanos())) {
             return false;
         }
@@ -93,6 +105,13 @@ final class HeartbeatTable {
     private void raiseSize(int partition, long blobCount, long byteCount) {
         partitionBytes[partition] = Math.max(partitionBytes[partition], byteCount);
         partitionBlobCounts[partition] = Math.max(partitionBlobCounts[partition], blobCount);
+    }
+
+    /** Returns what the retired node has reported within {@code maxAgeNanos}, or null. */
+    @Nullable
+    CredentialStatus findRetiredCredentials(int nodeId, long maxAgeNanos) {
+        RetiredReport report = retiredReports.get(nodeId);
+        return report != null && loop.readNanos() - report.arrivalNanos < maxAgeNanos ? report.credentials : null;
     }
 
     PingHistory getPingHistory(int nodeId) {

@@ -98,8 +98,18 @@ final class PartitionCopies {
         }
     }
 
+    /** Damage costs a node only the copies that it names, or else all of the partition. */
     private int countCommonCopies(long assignedBlobCount) {
-        Predicate<ServingNode> isIntact = node -> !node.isDamaged(partition);
+        return holders.stream()
+                .filter(node -> node.isDamaged(partition))
+                .flatMap(node -> node.listDamagedDigests().stream())
+                .filter(digest -> map.getPartition(digest) == partition)
+                .mapToInt(digest -> countCommonCopies(assignedBlobCount, node -> !node.mayBeDamaged(partition, digest)))
+                .min()
+                .orElseGet(() -> countCommonCopies(assignedBlobCount, node -> !node.isDamaged(partition)));
+    }
+
+    private int countCommonCopies(long assignedBlobCount, Predicate<ServingNode> isIntact) {
         int reportedCopies = Math.min(
                 countAssignedCopies(isIntact, node -> isUpToDate(node, assignedBlobCount)),
                 countStoredCopies(findBaselineBlobCount()));

@@ -1,8 +1,11 @@
 package io.epochstore.ledger.status;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
+import java.util.List;
 
 /** A live node that answers reads, and what it has reported of its copies. */
 record ServingNode(NodeInfo info, NodeObservation observed) {
@@ -23,6 +26,17 @@ record ServingNode(NodeInfo info, NodeObservation observed) {
 
     boolean isDamaged(int partition) {
         return observed.contents().damagedPartitions().contains(partition);
+    }
+
+    /** Returns all of its damaged copies, or none if it has too many or runs an older release. */
+    List<Digest> listDamagedDigests() {
+        LedgerRequest.Heartbeat heartbeat = observed.lastHeartbeat();
+        return heartbeat == null ? List.of() : heartbeat.damagedDigests();
+    }
+
+    boolean mayBeDamaged(int partition, Digest digest) {
+        List<Digest> digests = listDamagedDigests();
+        return isDamaged(partition) && (digests.isEmpty() || digests.contains(digest));
     }
 
     boolean isLagging(int partition) {

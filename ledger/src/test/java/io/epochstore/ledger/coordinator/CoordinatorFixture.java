@@ -86,6 +86,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
         final BitSet heldPartitions = new BitSet();
         List<Integer> damagedPartitions = List.of();
+        List<Digest> damagedDigests = List.of();
         List<Integer> laggingPartitions = List.of();
         List<Digest> unavailableDigests = List.of();
         CredentialStatus credentials;
@@ -310,7 +311,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 node.laggingPartitions,
                 node.credentials,
                 null,
-                List.of());
+                List.of(),
+                node.damagedDigests);
         coordinator.handleRequest(heartbeat, _ -> {});
     }
 

@@ -9,6 +9,8 @@ import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three nodes that each hold 10 blobs of each of the 128 partitions. */
 class CopyCountTest {
@@ -99,6 +101,24 @@ class CopyCountTest {
         assertThat(listBlobCounts()).containsExactly(0L, 0L, 3L, 1277L);
         assertThat(fixture.describeCluster().redundancy().get(2).partitionCount())
                 .isEqualTo(3);
+    }
+
+    /** Each node has one damaged copy in partition 0. A negative index stands for a node that does not name its digest. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 3, 2", "1, 1, 2, 1", "1, 2, -1, 1"})
+    void damageOfDifferentBlobsCostsEachOnlyOneCopy(int index1, int index2, int index3, int expectedCopies) {
+        List<Integer> indexes = List.of(index1, index2, index3);
+        for (int number = 1; number <= 3; number++) {
+            FakeNode holder = fixture.nodes.get("node-" + number);
+            int index = indexes.get(number - 1);
+            holder.damagedPartitions = List.of(0);
+            holder.damagedDigests = index < 0 ? List.of() : List.of(new Digest(0, 0, 0, index));
+        }
+
+        fixture.runSeconds(1);
+
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(expectedCopies);
+        assertThat(fixture.listCheckCodes().contains("BELOW_TWO_COPIES")).isEqualTo(expectedCopies < 2);
     }
 
     @Test

@@ -97,6 +97,19 @@ class FailureDetectorTest {
     }
 
     @Test
+    void retiredNodeReportsItsCredentialsWhileItRuns() {
+        node.credentials = new CredentialStatus(Long.MAX_VALUE, 1, false);
+        fixture.runOperation(OperationType.RETIRE, "node-1");
+        fixture.runSeconds(20);
+        assertThat(fixture.coordinator.getAdmin().collectCredentialStatuses()).containsOnlyKeys("node-1 (retired)");
+
+        node.setRunning(false);
+        fixture.runSeconds(20);
+
+        assertThat(fixture.coordinator.getAdmin().collectCredentialStatuses()).isEmpty();
+    }
+
+    @Test
     void badDiskIsDownWithoutSuspicion() {
         node.isDiskHealthy = false;
 

@@ -95,10 +95,14 @@ public final class HeartbeatSender {
         isEarlySendRequested = false;
         lastSendNanos = context.loop().readNanos();
         scheduleSend(INTERVAL_NANOS);
-        if (!context.view().isRegistered() || context.view().getSelf().state() == NodeState.RETIRED) {
+        if (!context.view().isRegistered()) {
             return;
         }
         Heartbeat heartbeat = source.createHeartbeat(listUsageIfDue());
+        // Of a retired node, which may run on as a gateway, the ledger needs only the credentials.
+        if (context.view().getSelf().state() == NodeState.RETIRED && heartbeat.credentials() == null) {
+            return;
+        }
         for (Endpoint member : directory.listMembers()) {
             context.transport()
                     .sendRequest(

@@ -73,6 +73,22 @@ class RotationTest {
     }
 
     @Test
+    void retiredGatewayWithOldCredentialsIsReported() throws Exception {
+        fixture.runCli("node", "retire", "node-4").assertSuccess();
+
+        runCommand("rotate", "gossip-key");
+        for (String name : List.of("ledger-1", "ledger-2", "ledger-3", "node-1", "node-2", "node-3")) {
+            updateMachine(name);
+        }
+
+        Polling.waitUntil(
+                "the check to name only the retired node",
+                TIMEOUT,
+                () -> listCheckedNames("CREDENTIALS_DIFFER").equals(List.of("node-4 (retired)")));
+        stopLoadAndAssertNoErrors();
+    }
+
+    @Test
     void replacesCertificatesCaAndGossipKeyWithoutAFailedRequest() throws Exception {
         Supplier<Response> oldCaller = connectWithCopiedCredentials("node-4");
         List<String> oldGossipKeys = readGossipKeys();
