@@ -135,7 +135,8 @@ final class FailureDetector {
                 observed.isResponsive() && !isAccused && !isPortBlocked, timers.getHoldNanos(), nowNanos);
 
         if (node.health() != NodeHealth.UP) {
-            if (isStable) {
+            // This member may have started after the node's port was blocked, or the node behind a firewall.
+            if (isStable && survey.hasPassedRound(node.id())) {
                 return Verdict.RETURNED;
             }
             if (isDown && ledger.getState().isBeingRetired(node)) {

@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Finds out whether most {@linkplain PeerEvidence observers} can use a node that is silent, is suspected by most, or has
- * failed a ping. In each round, a sample of them pings the node's RPC port. All nodes get the same sample, so that the
+ * Finds out whether most {@linkplain PeerEvidence observers} can use a node that is silent, is suspected by most, has
+ * failed a ping or is to become {@code UP}. In each round, a sample of them pings the node's RPC port. All nodes get the same sample, so that the
  * results of a network partition agree on the side that remains. Where gossip gives no evidence, only a round with a
  * <em>wide</em> sample confirms an outage or decides a dispute, since the small one may be mostly on the smaller side.
  */
@@ -43,6 +43,7 @@ final class PeerSurvey {
 
     /** The result of a node's latest round. */
     private enum Result {
+        UNTESTED,
         UNKNOWN,
         /** No other node was responsive, as during an outage of the ledger. */
         NO_OBSERVERS,
@@ -60,11 +61,15 @@ final class PeerSurvey {
         /** Runs while pings fail although gossip does not accuse the node. */
         final ConditionTimer outage = new ConditionTimer();
 
-        Result result = Result.UNKNOWN;
+        Result result = Result.UNTESTED;
         boolean isOutageConfirmed;
         long incarnation;
         long dueNanos;
         boolean isInFlight;
+        boolean wasAccused;
+
+        /** Rises when the evidence so far, and that of a round in flight, no longer applies. */
+        long generation;
 
         Target(int nodeId, long dueNanos) {
             this.nodeId = nodeId;
@@ -72,8 +77,15 @@ final class PeerSurvey {
         }
 
         void clearEvidence() {
-            result = Result.UNKNOWN;
+            result = Result.UNTESTED;
             endOutage();
+        }
+
+        void restartRounds(long nowNanos) {
+            clearEvidence();
+            generation++;
+            isInFlight = false;
+            dueNanos = nowNanos;
         }
 
         void endOutage() {
@@ -124,12 +136,15 @@ final class PeerSurvey {
         List<Target> dueTargets = new ArrayList<>();
         for (int nodeId : peers.getObservations().keySet()) {
             Target target = targets.computeIfAbsent(nodeId, _ -> new Target(nodeId, nowNanos));
-            long incarnation = ledger.getMap().getNode(nodeId).incarnation();
-            if (incarnation != target.incarnation) {
-                target.incarnation = incarnation;
-                target.clearEvidence();
+            NodeInfo node = ledger.getMap().getNode(nodeId);
+            boolean isAccused = peers.isAccused(nodeId);
+            boolean hasReturned = target.wasAccused && !isAccused && node.health() != NodeHealth.UP;
+            if (node.incarnation() != target.incarnation || hasReturned) {
+                target.restartRounds(nowNanos);
             }
-            if (peers.isAccused(nodeId)) {
+            target.incarnation = node.incarnation();
+            target.wasAccused = isAccused;
+            if (isAccused) {
                 target.endOutage();
             }
             if (!needsRounds(target)) {
@@ -172,6 +187,11 @@ final class PeerSurvey {
         return testTarget(nodeId, target -> target.result == Result.REACHED);
     }
 
+    /** Whether a round has ended since the node last started or was silent, and the latest has found no fault. */
+    boolean hasPassedRound(int nodeId) {
+        return testTarget(nodeId, target -> target.result != Result.UNTESTED && !target.isFailing());
+    }
+
     /** Whether the latest round had no observer to ask. */
     boolean lackedObservers(int nodeId) {
         return testTarget(nodeId, target -> target.result == Result.NO_OBSERVERS);
@@ -200,7 +220,8 @@ final class PeerSurvey {
                     && node.health() == NodeHealth.UP
                     && observed.heartbeatAgeNanos() >= NodeTracker.SILENCE_NANOS;
         }
-        return peers.isAccused(target.nodeId)
+        return (node != null && node.health() != NodeHealth.UP)
+                || peers.isAccused(target.nodeId)
                 || target.outage.isRunning()
                 || heartbeats.getPingHistory(target.nodeId).isPortBlocked();
     }
@@ -208,7 +229,7 @@ final class PeerSurvey {
     /** One ping of a node from each sampled observer. */
     private final class Round {
         private final Target target;
-        private final long incarnation;
+        private final long generation;
         private final boolean wasAccused;
         private final long startNanos = loop.readNanos();
         private final List<NodeInfo> reporters = new ArrayList<>();
@@ -224,7 +245,7 @@ final class PeerSurvey {
 
         Round(Target target) {
             this.target = target;
-            incarnation = target.incarnation;
+            generation = target.generation;
             wasAccused = peers.isAccused(target.nodeId);
         }
 
@@ -292,15 +313,13 @@ final class PeerSurvey {
 
         private void completeIfDecided() {
             boolean canFail = hasFailed(failedReporters.size() + pendingCount, reporters.size() + pendingCount);
-            if (isComplete || (pendingCount > 0 && canFail)) {
+            if (isComplete || generation != target.generation || (pendingCount > 0 && canFail)) {
                 return;
             }
             isComplete = true;
             target.isInFlight = false;
-            if (incarnation == target.incarnation) {
-                target.result = computeResult();
-                updateOutage();
-            }
+            target.result = computeResult();
+            updateOutage();
             boolean isRetry = target.isFailing() && !target.isOutageConfirmed && !wasAccused;
             target.dueNanos =
                     loop.readNanos() + (isRetry ? ReachabilityProbe.RETRY_NANOS : ReachabilityProbe.INTERVAL_NANOS);

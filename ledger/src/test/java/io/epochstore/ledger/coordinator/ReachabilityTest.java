@@ -36,6 +36,18 @@ class ReachabilityTest {
     }
 
     @Test
+    void nodeThatReturnsWithABlockedPortStaysDown() {
+        fixture.killNodes("node-1");
+        node.isPortOpen = false;
+
+        fixture.restartNode("node-1");
+
+        assertThat(fixture.scheduler.runUntil(
+                        () -> fixture.getHealth("node-1") == NodeHealth.UP, Duration.ofSeconds(60)))
+                .isFalse();
+    }
+
+    @Test
     void blockedRelaysDoNotIncriminateTheOtherNodes() {
         List<String> blockedNames = List.of("node-1", "node-2", "node-3", "node-4");
         blockedNames.forEach(name -> fixture.nodes.get(name).isPortOpen = false);

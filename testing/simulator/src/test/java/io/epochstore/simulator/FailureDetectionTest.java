@@ -290,6 +290,21 @@ class FailureDetectionTest {
     }
 
     @Test
+    void restartedMembersKeepANodeWithABlockedPortDown() {
+        startCluster(6, 0);
+        environment.addFilter((_, target, message) -> target.equals(nodes.getFirst()) && message instanceof Request);
+        waitForHealth(NodeHealth.DOWN);
+
+        for (LedgerMember member : cluster.log.listMembers()) {
+            member.stop();
+            member.start();
+            runSeconds(2);
+        }
+
+        assertOnlyDown(nodes.subList(0, 1));
+    }
+
+    @Test
     void rollingRestartOfTheMembersKeepsMaintenanceTimeout() {
         startCluster(6, 0);
         simulation.operator.submitOperation(leader, OperationType.MAINTENANCE, List.of("A"), _ -> {});
