@@ -114,7 +114,7 @@ final class Advisor {
                 request);
     }
 
-    /** Adds what the members would answer if they were asked to sync: none confirms without a cover, or with known damage or lag. */
+    /** Adds what the members would answer if they were asked to sync: none confirms without a cover of assigned nodes, or with known damage or lag. */
     private AdmissionEvidence predictSync(OperationRequest request, AdmissionEvidence evidence) {
         if (!request.type().isRemoval() || !state.map().hasVersion3Rules()) {
             return evidence;
@@ -123,7 +123,9 @@ final class Advisor {
         ClusterMap map = state.map().withFailedNodes(node -> node.health() == NodeHealth.DOWN);
         RemovalAdmission.forRequest(state, request, evidence).listPartitions().stream()
                 .filter(partition -> CoverRule.coversAllSets(
-                        map, map.getAssignment(partition), id -> evidence.hasResponded(map.getNode(id))))
+                        map,
+                        map.getAssignment(partition),
+                        id -> map.getAssignment(partition).isAssignedTo(id) && evidence.hasResponded(map.getNode(id))))
                 .sorted()
                 .forEach(partition -> {
                     for (int nodeId : state.map().getAssignment(partition).listAssignedNodeIds()) {

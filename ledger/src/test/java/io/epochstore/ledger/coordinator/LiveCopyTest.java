@@ -123,6 +123,24 @@ class LiveCopyTest {
         assertThat(listBlockedPartitions(RETIRE, names.get(0))).contains(0);
     }
 
+    /** The members' sync for a request reads no former holder, so the ledger would refuse the retire. */
+    @Test
+    void retireIsNotAdvisedIfOnlyAFormerHolderCompletesTheCover() {
+        fixture = new CoordinatorFixture(6, 6);
+        fixture.runOperation(DRAIN, listMemberNames().getFirst());
+        List<String> names = listMemberNames();
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.restartNode(names.get(1));
+        fixture.runSeconds(4);
+        fixture.killNodes(names.get(0));
+        fixture.commitUncoveredReports(names.get(1));
+
+        submitOperation(OperationType.DECLARE_LOSS, names.get(0));
+        fixture.runSeconds(5);
+
+        assertThat(fixture.getCheck("NODE_FAILED").request()).isNull();
+    }
+
     @Test
     void drainIsNotDoneOnTheReportsOfMembersThatHaveStopped() {
         fixture = new CoordinatorFixture(4, 4);
