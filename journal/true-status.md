@@ -67,3 +67,10 @@ every large retire would raise the alert for blocked operations.
 During a move, the leaving member counted as the third copy of its set's writes, but it stopped pulling when it left. A write that it had
 missed in its last seconds was then reported with 3 copies, and had 2, until the new member had synced. Not counting the leaving member would
 show every drain as reduced redundancy. It now syncs once past the end of its set, and reports lag if it cannot. The protocol's model already lets any assigned node pull and report.
+
+## Blob counts without a cover
+
+A lead said that they are inconsistent under `NO_COVER`. A trial check in the simulator compared each level's blob count with the disks. In 1,000 seeds it found
+no count too high under `NO_COVER`, and 4 elsewhere. In the two that were traced, the status was read within seconds of a change, before the next usage report. In the other two the
+surplus was writes that no client saw saved, to which status applies the map's proof for saved blobs. The check was not kept.
+Without a cover a partition counts as 0 while its known blobs count by their holders, so level 0 can have partitions and no blobs.

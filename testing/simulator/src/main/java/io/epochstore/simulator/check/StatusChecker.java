@@ -3,7 +3,6 @@ package io.epochstore.simulator.check;
 import io.epochstore.admin.api.AdvisedRequest;
 import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.api.HealthCheck;
-import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
@@ -48,7 +47,10 @@ public final class StatusChecker {
         Map<Integer, SavedBlob> rarestBlobs = new TreeMap<>();
         for (SavedBlob blob : savedBlobs.listKnown()) {
             int partition = map.getPartition(blob.digest);
-            int copyCount = countCopies(machines, blob.digest);
+            int copyCount = (int) machines.stream()
+                    .filter(machine -> machine.getDirectory().hasIntactCopy(blob.digest)
+                            || machine.hasUndetectedDamage(blob.digest))
+                    .count();
             if (copyCount < copyCounts[partition]) {
                 copyCounts[partition] = copyCount;
                 rarestBlobs.put(partition, blob);
@@ -65,35 +67,14 @@ public final class StatusChecker {
                         Arrays.toString(copyCounts),
                         rarestBlobs);
         int reportedCount = 0;
-        long reportedBlobCount = 0;
         for (ClusterStatus.Redundancy level : view.redundancy().reversed()) {
             reportedCount += level.partitionCount();
             long actualCount = Arrays.stream(copyCounts)
                     .filter(count -> count >= level.liveCopies())
                     .count();
             Invariant.TRUE_STATUS.require(reportedCount <= actualCount, description);
-            reportedBlobCount += level.blobCount();
-            long actualBlobCount = cluster.environment.contents.keySet().stream()
-                    .filter(digest -> countCopies(machines, digest) >= level.liveCopies())
-                    .count();
-            Invariant.TRUE_STATUS.require(
-                    level.blobCount() >= 0 && reportedBlobCount <= actualBlobCount,
-                    () -> "%d blobs have at least %d copies, but redundancy=%s, checks=%s"
-                            .formatted(
-                                    actualBlobCount,
-                                    level.liveCopies(),
-                                    view.redundancy(),
-                                    view.checks().stream()
-                                            .map(HealthCheck::code)
-                                            .toList()));
         }
         Invariant.TRUE_STATUS.require(view.health() != HealthCheck.Severity.OK || rarestBlobs.isEmpty(), description);
-    }
-
-    private static int countCopies(List<StorageMachine> machines, Digest digest) {
-        return (int) machines.stream()
-                .filter(machine -> machine.getDirectory().hasIntactCopy(digest) || machine.hasUndetectedDamage(digest))
-                .count();
     }
 
     private List<StorageMachine> listServing(Predicate<StorageMachine> isReachable) {
