@@ -38,6 +38,7 @@ final class ReplicaWrite extends WriteSequence {
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
     private boolean mayHaveAddedCopy;
+    private boolean lacksSpace;
     private long backlogBytes;
 
     /** Set while the write is idle because it waits for a slot of the node's window. */
@@ -91,6 +92,11 @@ final class ReplicaWrite extends WriteSequence {
         return state == State.FAILED;
     }
 
+    /** Whether the node has answered {@code NO_SPACE}, and has not staged the blob since. */
+    boolean lacksSpace() {
+        return lacksSpace;
+    }
+
     void permitRetry() {
         if (state == State.FAILED) {
             state = State.IDLE;
@@ -119,6 +125,10 @@ final class ReplicaWrite extends WriteSequence {
         if (!newestPeer.equals(peer)) {
             releaseBacklog();
             peer = newestPeer;
+        }
+        if (isStagedCommitNext() && !operation.mayCommitUpload(this)) {
+            state = State.IDLE;
+            return;
         }
         if (needsSlot() && peer.getWindow(getTrafficClass()).isFull()) {
             state = State.IDLE;
@@ -202,6 +212,7 @@ final class ReplicaWrite extends WriteSequence {
     void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed) {
         if (error == null) {
             state = State.IDLE;
+            lacksSpace = false;
             operation.recordUploadProgress(operation.context.loop.readNanos());
             operation.advance();
         } else if (hasNodeFailed) {
@@ -277,6 +288,7 @@ final class ReplicaWrite extends WriteSequence {
 
     private void handleFailure(Failure failure) {
         state = State.FAILED;
+        lacksSpace |= failure.code() == ErrorCode.NO_SPACE;
         if (failure.code() == ErrorCode.STALE_EPOCH) {
             staleEpoch = attemptEpoch;
         } else {

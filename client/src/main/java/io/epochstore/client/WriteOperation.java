@@ -154,6 +154,21 @@ final class WriteOperation extends ClientOperation {
         abort(new Failed(code, failure.message()));
     }
 
+    /**
+     * Whether {@code staged} may commit its upload. Once a member lacks space, that needs a second member with the content. A member
+     * that cannot fetch an unsaved blob never completes its sync.
+     */
+    boolean mayCommitUpload(ReplicaWrite staged) {
+        boolean hasRefusal = false;
+        for (ReplicaWrite other : replicas) {
+            if (!other.equals(staged) && (other.hasAcknowledged() || other.isStagedCommitNext())) {
+                return true;
+            }
+            hasRefusal |= other.lacksSpace();
+        }
+        return !hasRefusal;
+    }
+
     UploadBarrier getUploadBarrier() {
         if (uploadBarrier == null) {
             uploadBarrier = new UploadBarrier(context);

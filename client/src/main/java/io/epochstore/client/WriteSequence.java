@@ -125,6 +125,10 @@ abstract class WriteSequence {
         return needsContent || uploadId != 0;
     }
 
+    final boolean isStagedCommitNext() {
+        return !needsContent && uploadId != 0;
+    }
+
     /** Allows for the verification of a copy that the node already has. */
     final long computeCommitTimeoutNanos() {
         return REQUEST_TIMEOUT_NANOS + size * WriteOperation.TIMEOUT_NANOS_PER_BYTE;

@@ -287,6 +287,28 @@ class WriteTest {
         assertThat(cluster.lastLatency).isEqualTo(Duration.ofSeconds(5).plusNanos(250L * content.length));
     }
 
+    @ParameterizedTest(name = "isThirdReplicaSilent={0}")
+    @ValueSource(booleans = {false, true})
+    void commitsNoUploadWithoutASecondReplicaThatHasSpace(boolean isThirdReplicaSilent) {
+        byte[] blob = createContent(1, LARGE_BYTES);
+        cluster.failRequests(BlobRequest.OpenUpload.class, ErrorCode.NO_SPACE, 2, 3);
+        if (isThirdReplicaSilent) {
+            cluster.getLoop(3).kill();
+        }
+
+        assertFailed(cluster.put(blob), ErrorCode.NO_SPACE);
+
+        assertThat(cluster.getReplica(1).blobs).isEmpty();
+    }
+
+    @Test
+    void commitsAStagedUploadOnceASecondReplicaHasSpace() {
+        cluster.failRequests(BlobRequest.OpenUpload.class, ErrorCode.NO_SPACE, 2, 3);
+        cluster.scheduler.schedule(TimeUnit.SECONDS.toNanos(2), () -> cluster.getReplica(2).override = _ -> null);
+
+        assertThat(cluster.put(createContent(1, LARGE_BYTES))).isInstanceOf(PutResult.Saved.class);
+    }
+
     @Test
     void retriesUntilTheReplicasRecover() {
         cluster.failRequests(Put.class, ErrorCode.NO_QUORUM, 1, 2, 3);
