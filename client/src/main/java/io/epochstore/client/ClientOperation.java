@@ -76,6 +76,14 @@ abstract class ClientOperation {
         return startNanos + context.timeoutNanos;
     }
 
+    /** Returns the deadline by which a {@link RequestWindow} orders and sheds the operation. */
+    long getWaitDeadlineNanos() {
+        return getDeadlineNanos();
+    }
+
+    /** Called before each tick, so that bytes on a slow link can extend the deadline. */
+    void checkTransfers() {}
+
     final void start() {
         context.addOperationCount(1);
         context.router.recordOperationStart();
@@ -124,7 +132,7 @@ abstract class ClientOperation {
         };
         return new RequestWindow.Waiter(
                 context.loop.readNanos(),
-                getDeadlineNanos(),
+                getWaitDeadlineNanos(),
                 context.timeoutNanos,
                 windowCount,
                 isAdmitted(),
@@ -203,6 +211,7 @@ abstract class ClientOperation {
             return;
         }
         waitTimer = null;
+        checkTransfers();
         if (getRemainingNanos() <= 0) {
             handleDeadline(getMostSpecificFailure());
         } else if (isWaiting()) {

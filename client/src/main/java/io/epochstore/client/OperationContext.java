@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.DuplicateReadPolicy;
 import io.epochstore.client.routing.RecentReads;
 import io.epochstore.client.routing.Router;
 import io.epochstore.client.routing.TransferQueue;
@@ -42,6 +43,7 @@ final class OperationContext {
     final BatchedTimers waitTimers;
     final SizePredictor sizePredictor;
     final ReadPacer readPacer;
+    final DuplicateReadPolicy duplicateReads;
     final ReadAheadPool readAhead;
     final TransferSlots downloads;
     final TransferSlots uploads;
@@ -77,6 +79,7 @@ final class OperationContext {
         cacheHints = new CacheHints(loop, router, config.localNodeName() == null);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         readPacer = new ReadPacer(timeoutNanos);
+        duplicateReads = router.getDuplicateReadPolicy();
         bulkReadTicks = new TickQueue(loop, readPacer::getHedgeDelayNanos);
         waitTimers = new BatchedTimers(loop, ClientOperation.WAIT_CHECK_INTERVAL_NANOS);
         writeTicks = new TickQueue(loop, () -> WRITE_TICK_NANOS);

@@ -13,6 +13,9 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.SentRequest;
+import io.epochstore.core.rpc.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -35,6 +38,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
     private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private record PendingRead(Peer peer, SentRequest request) {}
+
     final ReadQuery query;
 
     private final TrafficClass trafficClass;
@@ -50,7 +55,15 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     private boolean hasReservedHedge = true;
 
-    /** When a node last answered that it is deriving the hashes for this read, which takes time in proportion to the blob's size. */
+    /** The unanswered requests, oldest first. */
+    private final List<PendingRead> pendingReads = new ArrayList<>(1);
+
+    private boolean isFound;
+
+    /**
+     * When a large read last made progress on the link or in a queue, or a node answered that it is deriving the hashes for it, which
+     * takes time in proportion to the blob's size.
+     */
     private long lastProgressNanos = startNanos;
 
     ReadOperation(
@@ -90,7 +103,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void advance() {
-        if (!isQueued()) {
+        if (!isQueued() && mayAddRequest()) {
             askNodes();
         }
     }
@@ -105,6 +118,32 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     @Override
     long getDeadlineNanos() {
         return lastProgressNanos + context.timeoutNanos;
+    }
+
+    /** The downloads in progress bound the large reads, so those wait in order and are not shed. */
+    @Override
+    long getWaitDeadlineNanos() {
+        return getDeadlineNanos() + (trafficClass == TrafficClass.BULK_READ ? Transport.MAX_EXTENSION_NANOS : 0);
+    }
+
+    @Override
+    void checkTransfers() {
+        long nowNanos = context.loop.readNanos();
+        if (trafficClass != TrafficClass.BULK_READ || nowNanos - startNanos >= Transport.MAX_EXTENSION_NANOS) {
+            return;
+        }
+        for (PendingRead read : pendingReads) {
+            if (read.request.isInLongTransfer(nowNanos)) {
+                recordProgress(nowNanos);
+                read.peer.getWindow(trafficClass).recordProgress();
+            }
+        }
+        for (int index = 0; waiter != null && answers != null && index < answers.route.getPeerCount(); index++) {
+            if (answers.getAnswer(index) == Answer.UNASKED) {
+                recordProgress(
+                        answers.route.getPeer(index).getWindow(trafficClass).getLastProgressNanos());
+            }
+        }
     }
 
     @Override
@@ -132,8 +171,36 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     final void finish(GetResult result, @Nullable Peer holder) {
         markFinished();
+        isFound = result instanceof GetResult.Found;
         leaveQueues();
         reportResult(result, holder);
+    }
+
+    private void recordProgress(long timeNanos) {
+        if (timeNanos - lastProgressNanos > 0) {
+            lastProgressNanos = timeNanos;
+            context.downloads.recordProgress();
+        }
+    }
+
+    /** After an "absent" the read needs the other answers, which are probably small too. */
+    private boolean isNextRequestDuplicate() {
+        return !pendingReads.isEmpty() && (answers == null || answers.countAnswers(Answer.ABSENT) == 0);
+    }
+
+    private boolean mayAddRequest() {
+        if (!isNextRequestDuplicate()) {
+            return true;
+        }
+        for (PendingRead read : pendingReads) {
+            boolean mayDuplicate = trafficClass == TrafficClass.SMALL_READ
+                    ? context.duplicateReads.mayDuplicateSmallRead(read.request, isLate())
+                    : context.duplicateReads.mayDuplicateBulkRead(read.request, context.readPacer.getHedgeDelayNanos());
+            if (!mayDuplicate) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether every replica is congested. Asking more of them would multiply the load that congests them. */
@@ -216,6 +283,10 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTick() {
+        if (!mayAddRequest()) {
+            pendingReads.forEach(read -> read.peer.checkSilence());
+            return;
+        }
         boolean isReserved = tryAcquireReservedHedge();
         boolean isCharged = isReserved || isQueued();
         if (isCharged && !isReserved && !context.router.getHedgePolicy().tryAcquireHedge()) {
@@ -225,8 +296,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
             hedge(answers, isCharged);
         }
-        askNodes();
-        if (isStalled() && !isFinished() && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS) {
+        if (mayAddRequest()) {
+            askNodes();
+        }
+        if (isStalled()
+                && !isFinished()
+                && context.loop.readNanos() - startNanos >= SEED_DELAY_NANOS
+                && mayAddRequest()) {
             boolean isHedge = answers != null && answers.countAnswers(Answer.PENDING) > 0;
             // On a slow link, every further copy of a large response delays the pending one.
             boolean mayHedge = trafficClass == TrafficClass.SMALL_READ
@@ -247,10 +323,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
      * budget, and this one would fail without having asked a reachable holder. See {@code journal/simulator-findings.md}.
      */
     private boolean tryAcquireReservedHedge() {
-        boolean isDue =
-                hasReservedHedge && isStalled() && context.loop.readNanos() - startNanos >= context.timeoutNanos / 2;
+        boolean isDue = hasReservedHedge && isStalled() && isLate();
         hasReservedHedge &= !isDue;
         return isDue;
+    }
+
+    private boolean isLate() {
+        return context.loop.readNanos() - startNanos >= context.timeoutNanos / 2;
     }
 
     /** With {@code isCharged}, this tick has already taken a hedge. */
@@ -293,7 +372,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
             if (ReplicaSelector.mayAskNode(current, trafficClass, index)
-                    && (includesAvoided || !current.route.isAvoided(index))) {
+                    && (includesAvoided || !current.route.isAvoided(index))
+                    && mayAddRequest()) {
                 askNode(current, index);
             }
         }
@@ -328,7 +408,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         if (askedSeedCount >= seeds.size() && answers != null && answers.countAnswers(Answer.ABSENT) > 0) {
             return;
         }
-        for (int count = Math.min(seeds.size(), maxCount); count > 0; count--) {
+        for (int count = Math.min(seeds.size(), maxCount); count > 0 && mayAddRequest(); count--) {
             Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
             if (seed.getWindow(trafficClass).isFull()) {
                 continue;
@@ -342,18 +422,38 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {
-        BlobRequest request = query.createRequest(epoch, peer);
-        if (trafficClass == TrafficClass.SMALL_READ) {
-            peer.sendContentRequest(trafficClass, request, 0, REQUEST_TIMEOUT_NANOS, handler);
-            return;
+        if (isNextRequestDuplicate() && trafficClass == TrafficClass.BULK_READ) {
+            context.duplicateReads.chargeBulkDuplicate(query.getBulkBytes());
+        } else if (isNextRequestDuplicate()) {
+            context.duplicateReads.chargeSmallDuplicate();
         }
-        long sendNanos = context.loop.readNanos();
-        peer.sendContentRequest(trafficClass, request, query.getBulkBytes(), context.chunkTimeoutNanos, response -> {
-            if (!isFinished() && response instanceof Content content) {
-                context.readPacer.recordLatency(content.payload().getLength(), context.loop.readNanos() - sendNanos);
+        var read = new PendingRead(peer, peer.createSentRequest(trafficClass.getLane()));
+        pendingReads.add(read);
+        BlobRequest request = query.createRequest(epoch, peer);
+        peer.sendContentRequest(trafficClass, request, query.getBulkBytes(), getRequestTimeoutNanos(), response -> {
+            pendingReads.remove(read);
+            if (!isFound && response instanceof Content content) {
+                recordContent(read, content.payload().getLength());
             }
             handler.accept(response);
         });
+    }
+
+    private long getRequestTimeoutNanos() {
+        return trafficClass == TrafficClass.SMALL_READ && !context.duplicateReads.isCongested()
+                ? REQUEST_TIMEOUT_NANOS
+                : context.chunkTimeoutNanos;
+    }
+
+    private void recordContent(PendingRead read, int byteCount) {
+        long sendNanos = read.request.sendNanos();
+        if (trafficClass == TrafficClass.SMALL_READ) {
+            context.duplicateReads.recordSmallRead(sendNanos);
+        } else {
+            context.duplicateReads.recordBulkRead(byteCount);
+            context.readPacer.recordLatency(byteCount, context.loop.readNanos() - sendNanos);
+            read.peer.getWindow(trafficClass).recordProgress();
+        }
     }
 
     /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */
@@ -369,8 +469,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
                     ErrorCode.DAMAGED_COPY,
                     "%s sent wrong content for digest=%s".formatted(peer.getEndpoint(), query.digest())));
         } else if (response instanceof Response.InProgress) {
-            lastProgressNanos = context.loop.readNanos();
-            context.downloads.recordProgress();
+            recordProgress(context.loop.readNanos());
         } else if (!(response instanceof Absent)) {
             recordFailure(convertToFailure(response));
         }

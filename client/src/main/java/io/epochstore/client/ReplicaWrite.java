@@ -14,6 +14,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.Pong;
 import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.runtime.Lane;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class ReplicaWrite extends WriteSequence {
     private boolean mayHaveAddedCopy;
     private boolean lacksSpace;
     private long backlogBytes;
+
+    /** Set while a {@link Put} of more than {@link Limits#MAX_INLINE_BYTES} is unanswered. */
+    private @Nullable SentRequest pendingPut;
 
     /** Set while the write is idle because it waits for a slot of the node's window. */
     private RequestWindow.@Nullable Waiter waiter;
@@ -112,6 +116,11 @@ final class ReplicaWrite extends WriteSequence {
                 }
             });
         }
+    }
+
+    /** Whether the content is on its way over a slow link. */
+    boolean isInLongTransfer() {
+        return pendingPut != null && pendingPut.isInLongTransfer(operation.context.loop.readNanos());
     }
 
     /** Takes the next step toward an acknowledgment in {@code epoch}. The node is now at the address of {@code newestPeer}. */
@@ -248,17 +257,20 @@ final class ReplicaWrite extends WriteSequence {
             return;
         }
         switch (result) {
-            case ChunkResult.Chunk(Payload content) ->
+            case ChunkResult.Chunk(Payload content) -> {
+                pendingPut = getTrafficClass() == TrafficClass.BULK_WRITE ? peer.createSentRequest(Lane.BULK) : null;
                 peer.sendContentRequest(
                         getTrafficClass(),
                         new Put(attemptEpoch, operation.digest, content),
                         content.getLength(),
                         REQUEST_TIMEOUT_NANOS,
                         response -> {
+                            pendingPut = null;
                             recordPutResponse(response);
                             handleWriteResponse(response);
                             releaseBuffer.run();
                         });
+            }
             case Failed error -> {
                 operation.abort(error);
                 releaseBuffer.run();

@@ -7,7 +7,10 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +185,7 @@ final class StagedUpload {
         private final ChunkPipeline chunks = new ChunkPipeline(
                 context, source, null, this, context.readAhead.createBudget(), Limits.UPLOAD_WINDOW_CHUNKS);
         private long nextOffset;
-        private int unansweredChunkCount;
+        private final Deque<SentRequest> unansweredChunks = new ArrayDeque<>();
         private boolean hasNodeFailed;
 
         Window(long startOffset) {
@@ -210,10 +213,11 @@ final class StagedUpload {
             int length = content.getLength();
             long timeoutNanos = computeTimeoutNanos(length);
             nextOffset += length;
-            unansweredChunkCount++;
+            SentRequest request = peer.createSentRequest(chunk.getLane());
+            unansweredChunks.addLast(request);
             context.unansweredUploadBytes += length;
             sequence.sendUploadRequest(chunk, timeoutNanos, response -> {
-                unansweredChunkCount--;
+                unansweredChunks.remove(request);
                 context.unansweredUploadBytes -= length;
                 if (response instanceof Response.UploadWindow(long stagedOffset, long grantedOffset)) {
                     recordProgress(stagedOffset);
@@ -226,12 +230,17 @@ final class StagedUpload {
             });
         }
 
-        /** At a slow node, granted chunks can wait behind those of other clients for longer than the write's timeout. */
+        /** On a slow link, or behind those of other clients at a slow node, granted chunks can wait for longer than the write's timeout. */
         private void scheduleProgressCheck() {
             progressTimer = context.loop.schedule(PROGRESS_CHECK_INTERVAL_NANOS, () -> {
                 scheduleProgressCheck();
-                if (unansweredChunkCount > 0
-                        && context.loop.readNanos() - lastProgressNanos >= PROGRESS_CHECK_INTERVAL_NANOS) {
+                long nowNanos = context.loop.readNanos();
+                if (unansweredChunks.isEmpty() || nowNanos - lastProgressNanos < PROGRESS_CHECK_INTERVAL_NANOS) {
+                    return;
+                }
+                if (unansweredChunks.getFirst().isInLongTransfer(nowNanos)) {
+                    recordProgress(highestStagedOffset);
+                } else {
                     sequence.sendUploadRequest(
                             new BlobRequest.CheckUploadProgress(openRequest.digest()),
                             OPEN_TIMEOUT_NANOS,

@@ -6,6 +6,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -143,6 +144,16 @@ final class WriteOperation extends ClientOperation {
         long stallNanos = Math.max(0, lastPongNanos - lastUploadProgressNanos)
                 + Math.min(size, MAX_STALL_BYTES) * TIMEOUT_NANOS_PER_BYTE;
         return lastUploadProgressNanos + context.timeoutNanos + Math.min(totalNanos, stallNanos);
+    }
+
+    @Override
+    void checkTransfers() {
+        long nowNanos = context.loop.readNanos();
+        for (ReplicaWrite replica : replicas) {
+            if (replica.isInLongTransfer() && nowNanos - startNanos < Transport.MAX_EXTENSION_NANOS) {
+                recordUploadProgress(nowNanos);
+            }
+        }
     }
 
     @Override

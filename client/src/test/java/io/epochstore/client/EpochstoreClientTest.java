@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.routing.Route;
+import io.epochstore.client.tree.TreeClient;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
@@ -37,6 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +59,9 @@ class EpochstoreClientTest {
     private volatile ClusterMap map;
     private List<ScriptedReplica> replicas;
     private EpochstoreClient client;
+    private volatile long putNanosPerByte;
+    private volatile long maxPutDelayNanos;
+    private long linkIdleNanos = serverLoop.readNanos();
 
     @TempDir
     Path directory;
@@ -344,6 +349,34 @@ class EpochstoreClientTest {
                 .hasMessageStartingWith("DIGEST_MISMATCH");
     }
 
+    @Test
+    void treeUploadKeepsLittleInFlightOnASlowLink() throws IOException {
+        int fileCount = 60;
+        int fileBytes = 500_000;
+        for (int seed = 0; seed < fileCount; seed++) {
+            Files.write(directory.resolve("file-" + seed), createContent(seed, fileBytes));
+        }
+        putNanosPerByte = 40;
+
+        new TreeClient(client).putTree(directory);
+
+        assertThat(Duration.ofNanos(maxPutDelayNanos)).isLessThan(Duration.ofMillis(1500));
+    }
+
+    /** Answers as if all {@code Put}s shared one link. */
+    private void delayResponse(Request request, Response response, Consumer<Response> responder) {
+        if (putNanosPerByte == 0 || !(request instanceof BlobRequest.Put put)) {
+            responder.accept(response);
+            return;
+        }
+        long nowNanos = serverLoop.readNanos();
+        long delayNanos = Math.max(0, linkIdleNanos - nowNanos)
+                + putNanosPerByte * put.payload().getLength();
+        linkIdleNanos = nowNanos + delayNanos;
+        maxPutDelayNanos = Math.max(maxPutDelayNanos, delayNanos);
+        serverLoop.schedule(delayNanos, () -> responder.accept(response));
+    }
+
     private static Response refuseInlineRead(Request request) {
         return request instanceof BlobRequest.ReadInline ? new Response.Failure(ErrorCode.UNAVAILABLE, "busy") : null;
     }
@@ -356,7 +389,10 @@ class EpochstoreClientTest {
         for (ScriptedReplica replica : newReplicas) {
             String name = "node-" + replica.nodeId;
             servers.add(RpcServer.start(
-                    serverLoop, new ServerConfig(clusterId, name, "127.0.0.1", 0, null, false), replica));
+                    serverLoop,
+                    new ServerConfig(clusterId, name, "127.0.0.1", 0, null, false),
+                    (request, responder) ->
+                            replica.handleRequest(request, response -> delayResponse(request, response, responder))));
             addedEndpoints.add(new Endpoint(name, "127.0.0.1", servers.getLast().getPort()));
         }
         return newReplicas;

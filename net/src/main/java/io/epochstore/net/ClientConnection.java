@@ -5,10 +5,14 @@ import io.epochstore.core.admission.RequestTiming;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.version.ProcessVersion;
@@ -43,12 +47,19 @@ final class ClientConnection extends FramedConnection {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** A request for data that times out this soon anyway outlasts a silence, which on a saturated link is TCP's backoff. */
+    private static final long SILENCE_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final String SILENCE_MESSAGE = "the connection is silent";
     private static final int READ_AHEAD_BYTES = 4 << 20;
 
+    /** Covers the resolution of the kernel's clock, so that the previous response is no progress of the next request. */
+    private static final long MIN_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
     private final NettyTransport transport;
     private final Endpoint target;
-    private final PendingRequests pendingRequests = new PendingRequests();
+    private final PendingRequests pendingRequests;
+    private final SocketProgress socketProgress;
     private final Handshake.Hello hello;
     private final ReconnectBackoff backoff;
     private final SilenceTimeout silenceTimeout;
@@ -91,6 +102,8 @@ final class ClientConnection extends FramedConnection {
         this.transport = transport;
         this.target = target;
         this.hello = hello;
+        pendingRequests = new PendingRequests(loop.readNanos());
+        socketProgress = new SocketProgress(loop.readNanos());
         backoff = predecessor == null ? new ReconnectBackoff() : predecessor.backoff;
         silenceTimeout = predecessor == null ? new SilenceTimeout() : predecessor.silenceTimeout;
     }
@@ -149,12 +162,37 @@ final class ClientConnection extends FramedConnection {
                             + getUnsentByteCount());
         }
         lastRequestNanos = nowNanos;
-        long requestId = pendingRequests.addRequest(handler, nowNanos + timeoutNanos);
-        Failure failure = writeRequest(requestId, RequestTiming.encodeTiming(nowNanos, timeoutNanos), request);
+        long requestId = pendingRequests.addRequest(handler, nowNanos, timeoutNanos, isExtensible(request));
+        // The server counts a request's age from now, and must not drop content that a slow link has delivered at last.
+        long serverTimeoutNanos = timeoutNanos + (isLargeWrite(request) ? Transport.MAX_EXTENSION_NANOS : 0);
+        Failure failure = writeRequest(requestId, RequestTiming.encodeTiming(nowNanos, serverTimeoutNanos), request);
         if (failure != null) {
             pendingRequests.removeRequest(requestId);
         }
         return failure;
+    }
+
+    /** As {@link Transport#getProgressNanos}. */
+    long getProgressNanos(long sendNanos) {
+        // Until the server's first frame, the kernel reports the TCP handshake as received data.
+        if (isClosed() || !isEstablished || pendingRequests.isOvertaken(sendNanos)) {
+            return sendNanos;
+        }
+        long progressNanos = socketProgress.getProgressNanos(findChannel(), loop.readNanos());
+        return progressNanos - sendNanos >= MIN_PROGRESS_NANOS ? progressNanos : sendNanos;
+    }
+
+    /** The timeouts of the other requests detect failures. */
+    private static boolean isExtensible(Request request) {
+        return request instanceof BlobRequest
+                || request instanceof Request.GetMap
+                || request instanceof SyncRequest
+                || request instanceof EntryRequest;
+    }
+
+    private boolean isLargeWrite(Request request) {
+        return hello.lane() != Lane.INTERACTIVE
+                && (request instanceof BlobRequest.Write || request instanceof BlobRequest.Forward);
     }
 
     private @Nullable Failure writeRequest(long requestId, long timing, Request request) {
@@ -174,7 +212,7 @@ final class ClientConnection extends FramedConnection {
 
     /** Fails the requests that are past their deadline, and closes the connection if it is silent or idle. */
     void checkTimeouts(long nowNanos) {
-        List<Consumer<Response>> expired = pendingRequests.removeExpiredRequests(nowNanos);
+        List<Consumer<Response>> expired = pendingRequests.removeExpiredRequests(nowNanos, this::getProgressNanos);
         if (!expired.isEmpty()) {
             if (!isSilent) {
                 isSilent = true;
@@ -198,13 +236,19 @@ final class ClientConnection extends FramedConnection {
      * process is then only slow, and a new handshake from each client would keep it so.
      */
     private void checkSilence(long nowNanos) {
+        if (getProgressNanos(firstTimeoutNanos) != firstTimeoutNanos) {
+            endSilence();
+            return;
+        }
         boolean isNewlyExpired =
                 !isSilenceExpired && silenceTimeout.checkExpiry(firstTimeoutNanos, nowNanos, isInTlsHandshake());
         isSilenceExpired |= isNewlyExpired;
         if (isSilenceExpired && (nowNanos - firstTimeoutNanos >= SilenceTimeout.MAX_NANOS || !isPeerAcknowledging())) {
             close(ErrorCode.UNREACHABLE, SILENCE_MESSAGE);
         } else if (isNewlyExpired) {
-            failRequests(pendingRequests.removeAllRequests(), createFailure(ErrorCode.UNREACHABLE, SILENCE_MESSAGE));
+            failRequests(
+                    pendingRequests.removeRequestsNotDueBy(nowNanos + SILENCE_GRACE_NANOS),
+                    createFailure(ErrorCode.UNREACHABLE, SILENCE_MESSAGE));
         }
     }
 
@@ -234,6 +278,10 @@ final class ClientConnection extends FramedConnection {
 
     @Override
     void handleRead() {
+        endSilence();
+    }
+
+    private void endSilence() {
         isSilent = false;
         isSilenceExpired = false;
     }
@@ -292,7 +340,7 @@ final class ClientConnection extends FramedConnection {
             // reference.
             close(ErrorCode.UNREACHABLE, "the server's clock has advanced faster than this one");
         }
-        Consumer<Response> handler = pendingRequests.removeRequest(requestId);
+        Consumer<Response> handler = pendingRequests.removeAnsweredRequest(requestId);
         if (handler != null) {
             deliverResponse(handler, isExpired ? createTimeoutFailure() : response);
         }

@@ -144,6 +144,10 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    final @Nullable Channel findChannel() {
+        return context == null ? null : context.channel();
+    }
+
     final boolean isConnected() {
         return context != null;
     }

@@ -114,6 +114,13 @@ public final class NettyTransport implements Transport {
         }
     }
 
+    @Override
+    public long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
+        ClientConnection connection =
+                connectionsByLane.getOrDefault(lane, Map.of()).get(target);
+        return connection == null ? sendNanos : connection.getProgressNanos(sendNanos);
+    }
+
     /** Adopts {@code serverClusterId} if no cluster ID is known yet, and returns the one that servers must have. */
     UUID pinClusterId(UUID serverClusterId) {
         return Objects.requireNonNullElse(clusterId.compareAndExchange(null, serverClusterId), serverClusterId);

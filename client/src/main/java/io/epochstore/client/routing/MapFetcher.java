@@ -6,20 +6,30 @@ import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches newer maps from storage nodes. However many responses report a new epoch, one request fetches it. A further
  * request starts only if the pending ones are overdue, so a node that pauses at that moment does not stall writes.
+ * Each answer is the whole update, so on a slow link a further request delays the pending one. See {@code
+ * journal/bug-map-fetches-sustain-overload.md}.
  */
 final class MapFetcher {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Doubles with each pending request. */
-    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    /** A request is overdue after the duration of the last fetch, within these limits. That doubles with each pending request. */
+    private static final long MIN_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private static final long MAX_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(256);
+
+    /** Replaces that time while an answer is arriving, since its source may have a slow link of its own. It doubles likewise. */
+    private static final long TRANSFER_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** The least time after a request that brought nothing, while a newer map is known to exist. */
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -45,7 +55,8 @@ final class MapFetcher {
     /** Starts at the first epoch, which every cluster has. */
     private long highestKnownEpoch = 1;
 
-    private int pendingCount;
+    private final List<SentRequest> pendingRequests = new ArrayList<>();
+    private long overdueNanos = MIN_OVERDUE_NANOS;
     private int unsuccessfulFetchCount;
     private long lastStartNanos;
     private long pendingSinceNanos;
@@ -94,7 +105,7 @@ final class MapFetcher {
     }
 
     private boolean isRequestDue() {
-        long intervalNanos = pendingCount == 0 ? 0 : OVERDUE_NANOS << Math.min(pendingCount - 1, 5);
+        long intervalNanos = computeOverdueNanos();
         if (!isBehind()) {
             intervalNanos = Math.max(intervalNanos, POLL_INTERVAL_NANOS);
         } else if (unsuccessfulFetchCount > 0) {
@@ -102,6 +113,19 @@ final class MapFetcher {
         }
         // Uses the absolute value, because lastStartNanos is arbitrary before the first request.
         return Math.abs(loop.readNanos() - lastStartNanos) >= intervalNanos;
+    }
+
+    private long computeOverdueNanos() {
+        if (pendingRequests.isEmpty()) {
+            return 0;
+        }
+        long nowNanos = loop.readNanos();
+        long transferCount = pendingRequests.stream()
+                .filter(request -> request.isInTransfer(nowNanos))
+                .count();
+        return transferCount > 0
+                ? TRANSFER_OVERDUE_NANOS << Math.min(transferCount - 1, 5)
+                : Math.min(overdueNanos << Math.min(pendingRequests.size() - 1, 5), MAX_OVERDUE_NANOS);
     }
 
     private void askAnyNode() {
@@ -113,16 +137,18 @@ final class MapFetcher {
 
     private void sendRequest(Peer source) {
         lastStartNanos = loop.readNanos();
-        if (pendingCount++ == 0) {
+        if (pendingRequests.isEmpty()) {
             pendingSinceNanos = lastStartNanos;
         }
+        SentRequest request = source.createSentRequest(Lane.INTERACTIVE);
+        pendingRequests.add(request);
         source.sendRequest(Lane.INTERACTIVE, new GetMap(history.getEpoch(), 0), REQUEST_TIMEOUT_NANOS, response -> {
-            pendingCount--;
-            handleResponse(response);
+            pendingRequests.remove(request);
+            handleResponse(response, loop.readNanos() - request.sendNanos());
         });
     }
 
-    private void handleResponse(Response response) {
+    private void handleResponse(Response response, long latencyNanos) {
         if (!(response instanceof Failure failure)) {
             lastFailure = null;
         } else if (lastFailure == null
@@ -132,13 +158,14 @@ final class MapFetcher {
         }
         if (response instanceof MapUpdate update && history.applyUpdate(update)) {
             unsuccessfulFetchCount = 0;
+            overdueNanos = Math.clamp(latencyNanos, MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
             router.handleMapChange();
         } else {
             unsuccessfulFetchCount++;
         }
         // Each seed gets one immediate attempt. After that, the ticks of waiting operations pace the attempts.
         if (isBehind()
-                && pendingCount == 0
+                && pendingRequests.isEmpty()
                 && unsuccessfulFetchCount < router.listSeeds().size()) {
             askAnyNode();
         }

@@ -8,20 +8,26 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link PeerPath}s of one client share: one timer for their silence checks, and the choice of relays. */
 final class PathMonitor {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Leaves an operation the time to find a relay within its timeout. */
+    private static final long MAX_CONGESTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final EventLoop loop;
     private final MapHistory history;
     private final RequestBudget pingBudget;
+    private final LongSupplier congestionDelayNanos;
     private List<PeerPath> watchedPaths = new ArrayList<>();
     private @Nullable Endpoint lastResponder;
     private boolean isCheckScheduled;
 
-    PathMonitor(EventLoop loop, MapHistory history, RequestBudget pingBudget) {
+    PathMonitor(EventLoop loop, MapHistory history, RequestBudget pingBudget, LongSupplier congestionDelayNanos) {
+        this.congestionDelayNanos = congestionDelayNanos;
         this.loop = loop;
         this.history = history;
         this.pingBudget = pingBudget;
@@ -30,6 +36,11 @@ final class PathMonitor {
     /** Returns whether a path may send a ping or search for a relay. In an overload, every path looks silent. */
     boolean tryAcquirePing() {
         return pingBudget.tryAcquireToken();
+    }
+
+    /** Returns the silence that a saturated link explains. A relay would then only have the pending responses sent again. */
+    long getCongestionDelayNanos() {
+        return Math.min(congestionDelayNanos.getAsLong(), MAX_CONGESTION_DELAY_NANOS);
     }
 
     /** Calls {@link PeerPath#checkSilence} once, after up to the interval. */

@@ -14,6 +14,7 @@ import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.core.message.Response.Pong;
 import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -121,6 +122,11 @@ public final class Peer {
 
     public void markSlowForUploads() {
         slowUploadsEndNanos = loop.readNanos() + SLOW_UPLOADS_NANOS;
+    }
+
+    /** Describes a request that is sent now on {@code lane}, so that its sender can follow its progress. */
+    public SentRequest createSentRequest(Lane lane) {
+        return path.createSentRequest(lane);
     }
 
     /** Sends a request that no window counts, and whose latency says nothing about the node. */

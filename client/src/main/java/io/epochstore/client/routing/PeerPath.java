@@ -7,6 +7,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -97,6 +98,11 @@ final class PeerPath {
         transmitRequest(call.callRelay, lane, request, timeoutNanos, call);
     }
 
+    /** Describes a request that is sent now. */
+    SentRequest createSentRequest(Lane lane) {
+        return new SentRequest(transport, Objects.requireNonNullElse(relay, endpoint), lane, loop.readNanos());
+    }
+
     void checkSilence() {
         isWatched = false;
         if (!pendingCalls.isLinked()) {
@@ -108,7 +114,8 @@ final class PeerPath {
             if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
                 searchRelay();
             }
-        } else if (nowNanos - progressNanos >= SILENCE_NANOS && monitor.tryAcquirePing()) {
+        } else if (nowNanos - progressNanos >= Math.max(SILENCE_NANOS, monitor.getCongestionDelayNanos())
+                && monitor.tryAcquirePing()) {
             hasPinged = true;
             pingNanos = nowNanos;
             Endpoint pingRelay = relay;

@@ -97,10 +97,22 @@ public final class RequestWindow {
     private double slotLimit = MAX_SLOT_COUNT;
     private int usedSlotCount;
     private boolean isCallingWaiters;
+    private long lastProgressNanos;
 
     RequestWindow(EventLoop loop, BooleanSupplier isClientFull) {
         this.loop = loop;
         this.isClientFull = isClientFull;
+        lastProgressNanos = loop.readNanos() - Long.MAX_VALUE / 2;
+    }
+
+    /** Records that a request of this window has made progress, which brings the waiters nearer to their turn. */
+    public void recordProgress() {
+        lastProgressNanos = loop.readNanos();
+    }
+
+    /** Returns the time of the last {@link #recordProgress}, or one in the distant past. */
+    public long getLastProgressNanos() {
+        return lastProgressNanos;
     }
 
     public boolean isFull() {

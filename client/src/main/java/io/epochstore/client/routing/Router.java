@@ -36,6 +36,7 @@ public final class Router {
     private final IntPredicate isSuspected;
     private final List<Peer> seeds;
     private final HedgePolicy hedgePolicy;
+    private final DuplicateReadPolicy duplicateReads;
     private final RequestBudget retryBudget;
     private final MapHistory history = new MapHistory();
     private final MapFetcher fetcher;
@@ -67,7 +68,8 @@ public final class Router {
         this.mapListener = mapListener;
         fullUntilNanos = loop.readNanos();
         hedgePolicy = new HedgePolicy(loop);
-        pathMonitor = new PathMonitor(loop, history, createControlBudget());
+        duplicateReads = new DuplicateReadPolicy(loop);
+        pathMonitor = new PathMonitor(loop, history, createControlBudget(), duplicateReads::getCongestionDelayNanos);
         retryBudget = new RequestBudget(
                 loop, this::getStartedOperationCount, MAX_RETRY_BURST, RETRIES_PER_SECOND, RETRIES_PER_OPERATION);
         this.seeds = seeds.stream()
@@ -129,6 +131,10 @@ public final class Router {
 
     public HedgePolicy getHedgePolicy() {
         return hedgePolicy;
+    }
+
+    public DuplicateReadPolicy getDuplicateReadPolicy() {
+        return duplicateReads;
     }
 
     public List<Peer> listSeeds() {

@@ -10,7 +10,7 @@ public enum TrafficClass {
     /** Blobs of up to one chunk. The chunks of a larger upload follow the node's grants instead. */
     BULK_WRITE;
 
-    Lane getLane() {
+    public Lane getLane() {
         return this == SMALL_READ || this == SMALL_WRITE ? Lane.INTERACTIVE : Lane.BULK;
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads many blobs in parallel, in bounded memory, and sends no content that is saved. Blobs of up to one chunk are read and
@@ -39,8 +41,12 @@ final class BatchUploader implements AutoCloseable {
     private final Evidence evidence;
     private final TaskGroup batchTasks = new TaskGroup(MAX_CONCURRENT_BATCHES);
     private final TaskGroup largeFileTasks;
+    private final UploadWindow window = new UploadWindow();
     private final List<Item> batch = new ArrayList<>();
     private long batchBytes;
+
+    /** Keeps the waiting writes from starting, each of which could take its whole timeout to fail. */
+    private volatile @Nullable Throwable uploadFailure;
 
     BatchUploader(EpochstoreClient client, Evidence evidence, int maxLargeFileCount) {
         this.client = client;
@@ -99,7 +105,7 @@ final class BatchUploader implements AutoCloseable {
         Map<Digest, CompletableFuture<PutResult.Saved>> uploads = new HashMap<>();
         for (Blob blob : blobs) {
             if (!savedDigests.contains(blob.digest) && !uploads.containsKey(blob.digest)) {
-                uploads.put(blob.digest, client.putAsync(blob.digest, blob.content));
+                uploads.put(blob.digest, startUpload(blob));
             }
         }
         for (Blob blob : blobs) {
@@ -107,6 +113,26 @@ final class BatchUploader implements AutoCloseable {
             blob.callback.accept(
                     upload == null ? new SavedFile(blob.digest, blob.content.length, true) : awaitUpload(upload));
         }
+    }
+
+    private CompletableFuture<PutResult.Saved> startUpload(Blob blob) throws InterruptedIOException {
+        int byteCount = blob.content.length;
+        window.acquireBytes(byteCount);
+        Throwable failure = uploadFailure;
+        CompletableFuture<PutResult.Saved> upload;
+        try {
+            upload = failure == null
+                    ? client.putAsync(blob.digest, blob.content)
+                    : CompletableFuture.failedFuture(failure);
+        } catch (RuntimeException e) {
+            upload = CompletableFuture.failedFuture(e);
+        }
+        return upload.whenComplete((saved, error) -> {
+            if (error != null) {
+                uploadFailure = error;
+            }
+            window.releaseBytes(byteCount, error == null && !saved.wasAlreadySaved());
+        });
     }
 
     /** Checks only inline blobs, since the write of a larger one sends its digest first anyway. */

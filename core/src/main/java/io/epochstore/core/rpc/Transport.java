@@ -4,6 +4,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -12,10 +13,25 @@ import java.util.function.Consumer;
  * <p>A request may be lost, repeated or reordered, so every request is idempotent.
  */
 public interface Transport {
+    /** The most time that progress adds to a request's timeout. */
+    long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** A request is overtaken once the connection has answered one that was sent this much later. It then does not wait for the link. */
+    long OVERTAKING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /**
      * Sends {@code request}, and calls {@code handler} exactly once, on the loop, after this method has returned. A
      * transport error arrives as a {@link Response.Failure} with {@code UNREACHABLE}, {@code TIMEOUT} or {@code
-     * OVERLOADED}. The timeout may be detected up to 50 ms late.
+     * OVERLOADED}. The timeout may be detected up to 50 ms late. For a request about blobs, cache entries or maps, it counts from the
+     * last {@link #getProgressNanos progress}, since a repetition would only queue behind the bytes that are on their way.
      */
     void sendRequest(Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler);
+
+    /**
+     * Returns when the connection last moved bytes that a request sent at {@code sendNanos} may be waiting for. Returns {@code
+     * sendNanos} if it has moved none since, if the request is overtaken, or if that is unknown.
+     */
+    default long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
+        return sendNanos;
+    }
 }

@@ -52,6 +52,11 @@ final class LocalReadTransport implements Transport {
         batch.add(() -> replica.handler().handleRequest(request, deadlineNanos, read::relayResponse));
     }
 
+    @Override
+    public long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
+        return remoteTransport.getProgressNanos(target, lane, sendNanos);
+    }
+
     private void submitBatch() {
         List<Runnable> reads = List.copyOf(batch);
         batch.clear();

@@ -6,6 +6,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.Request.GetMap;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ public final class MapWatcher {
 
     private BooleanSupplier ledgerSilenceTest = () -> false;
     private @Nullable Endpoint pollTarget;
+
+    /** The unanswered polls and fetches. */
+    private final List<SentRequest> pendingRequests = new ArrayList<>();
 
     /** Only the newest poll starts another one. */
     private long pollGeneration;
@@ -96,22 +101,16 @@ public final class MapWatcher {
         long generation = ++pollGeneration;
         pollTarget = target;
         long afterEpoch = context.view().getMapEpoch();
-        context.transport()
-                .sendRequest(
-                        target,
-                        Lane.CONTROL,
-                        new GetMap(afterEpoch, POLL_WAIT_MILLIS),
-                        POLL_TIMEOUT_NANOS,
-                        response -> {
-                            if (response instanceof MapUpdate update) {
-                                context.view().adoptUpdate(update);
-                            }
-                            context.loop().schedule(context.view().getMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
-                                if (generation == pollGeneration) {
-                                    sendPoll(chooseNextTarget(target, afterEpoch, response));
-                                }
-                            });
-                        });
+        sendRequest(target, new GetMap(afterEpoch, POLL_WAIT_MILLIS), POLL_TIMEOUT_NANOS, response -> {
+            if (response instanceof MapUpdate update) {
+                context.view().adoptUpdate(update);
+            }
+            context.loop().schedule(context.view().getMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
+                if (generation == pollGeneration) {
+                    sendPoll(chooseNextTarget(target, afterEpoch, response));
+                }
+            });
+        });
     }
 
     /** Stays with a member while it delivers epochs. The random choice between them keeps the members' loads even. */
@@ -133,14 +132,29 @@ public final class MapWatcher {
                 .schedule(
                         context.view().findMap() == null ? FETCH_TIMEOUT_NANOS : FETCH_INTERVAL_NANOS,
                         () -> fetchMap(attempt + 1));
+        // Each answer is the whole update, so on a slow link a further one would delay the one that is arriving.
+        long nowNanos = context.loop().readNanos();
+        if (pendingRequests.stream().anyMatch(pending -> pending.isInTransfer(nowNanos))) {
+            return;
+        }
         var request = new GetMap(context.view().getMapEpoch(), 0);
         for (Endpoint source : selectSources()) {
-            context.transport().sendRequest(source, Lane.CONTROL, request, FETCH_TIMEOUT_NANOS, response -> {
+            sendRequest(source, request, FETCH_TIMEOUT_NANOS, response -> {
                 if (response instanceof MapUpdate update) {
                     context.view().adoptUpdate(update);
                 }
             });
         }
+    }
+
+    private void sendRequest(Endpoint target, GetMap request, long timeoutNanos, Consumer<Response> handler) {
+        var sent = new SentRequest(
+                context.transport(), target, Lane.CONTROL, context.loop().readNanos());
+        pendingRequests.add(sent);
+        context.transport().sendRequest(target, Lane.CONTROL, request, timeoutNanos, response -> {
+            pendingRequests.remove(sent);
+            handler.accept(response);
+        });
     }
 
     private List<Endpoint> selectSources() {

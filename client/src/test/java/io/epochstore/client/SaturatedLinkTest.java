@@ -1,0 +1,153 @@
+package io.epochstore.client;
+
+import static io.epochstore.client.ScriptedCluster.assertFound;
+import static io.epochstore.client.ScriptedReplica.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.testkit.SimulatedLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Clients whose responses share one link, on simulated time. */
+class SaturatedLinkTest {
+    /** 100 Mbit/s. */
+    private static final long LINK_NANOS_PER_BYTE = 80;
+
+    private static final int MAP_BYTES = 10 << 20;
+    private static final int SMALL_BLOB_BYTES = 32 << 10;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final List<GetResult> results = new ArrayList<>();
+    private long linkIdleNanos = cluster.scheduler.readNanos();
+
+    @Test
+    void readsRecoverAfterASurge() {
+        List<ProtocolClient> clients =
+                IntStream.range(0, 50).mapToObj(this::createClientWithMap).toList();
+        offerReads(clients, 190, 5);
+        offerReads(clients, 4 * 190, 3);
+        offerReads(clients, 190, 20);
+
+        offerReads(clients, 190, 10);
+
+        assertThat(results).isNotEmpty().hasOnlyElementsOfType(GetResult.Found.class);
+        assertThat(cluster.countRequests(BlobRequest.ReadInline.class)).isLessThan(results.size() * 12L / 10);
+    }
+
+    @Test
+    void passesOverAPausedReplicaWhileTheLinkIsSaturated() {
+        ProtocolClient client = createClientWithMap(0);
+        offerReads(List.of(client), 4 * 190, 1);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.getLoop(1).pause();
+
+        for (int seed = 0; seed < 10; seed++) {
+            byte[] content = createContent(-seed, 100);
+            Digest digest = cluster.storeBlob(content, 1, 2, 3);
+            assertFound(cluster.await(callback -> client.get(digest, callback)), content);
+            assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(1300));
+        }
+    }
+
+    @Test
+    void downloadsThatOutlastTheTimeoutFetchLittleTwice() {
+        ProtocolClient client = createClientWithMap(0);
+        int blobCount = 30;
+        int blobBytes = 4 * Limits.CHUNK_BYTES;
+        long startNanos = cluster.scheduler.readNanos();
+
+        List<Class<?>> resultTypes = new ArrayList<>();
+        for (int seed = 0; seed < blobCount; seed++) {
+            Digest digest = cluster.storeBlob(createContent(seed, blobBytes), 1, 2, 3);
+            client.get(digest, result -> resultTypes.add(result.getClass()));
+        }
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(resultTypes).hasSize(blobCount).containsOnly(GetResult.Found.class);
+        assertThat(linkIdleNanos - startNanos).isLessThan(LINK_NANOS_PER_BYTE * blobCount * blobBytes * 13 / 10);
+    }
+
+    @Test
+    void asksForNoFurtherMapWhileOneIsArriving() {
+        byte[] content = createContent(1, 100);
+        ProtocolClient client = createClient(0);
+
+        PutResult result = cluster.await(callback -> client.put(content, callback));
+
+        assertThat(result).isInstanceOf(PutResult.Saved.class);
+        assertThat(cluster.countRequests(Request.GetMap.class)).isOne();
+    }
+
+    /** Starts reads of distinct blobs on schedule, and keeps only the requests and results of that period. */
+    private void offerReads(List<ProtocolClient> clients, int readsPerSecond, int seconds) {
+        results.clear();
+        cluster.replicas.forEach(replica -> replica.requests.clear());
+        for (int index = 0; index < readsPerSecond * seconds; index++) {
+            Digest digest = cluster.storeBlob(createContent(index % 500, SMALL_BLOB_BYTES), 1, 2, 3);
+            clients.get(index % clients.size()).get(digest, results::add);
+            cluster.scheduler.runFor(Duration.ofSeconds(1).dividedBy(readsPerSecond));
+        }
+    }
+
+    private ProtocolClient createClientWithMap(int index) {
+        ProtocolClient client = createClient(index);
+        client.adoptMap(cluster.getMap());
+        return client;
+    }
+
+    private ProtocolClient createClient(int index) {
+        SimulatedLoop loop = cluster.scheduler.createLoop();
+        Transport transport = cluster.network.attach(new Endpoint("client-" + index, "clients", index), loop);
+        return new ProtocolClient(
+                loop, new LinkTransport(loop, transport), new ClientConfig(cluster.endpoints), _ -> false);
+    }
+
+    /** Delivers responses in order, at the link's rate. As under TCP, a connection with a response on the link makes progress. */
+    private final class LinkTransport implements Transport {
+        private final SimulatedLoop loop;
+        private final Transport transport;
+        private final List<Endpoint> respondingNodes = new ArrayList<>();
+
+        LinkTransport(SimulatedLoop loop, Transport transport) {
+            this.loop = loop;
+            this.transport = transport;
+        }
+
+        @Override
+        public void sendRequest(
+                Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
+            transport.sendRequest(target, lane, request, timeoutNanos, response -> {
+                // The response only lends its content.
+                byte[] encodedResponse = Response.CODEC.encode(response);
+                int byteCount = response instanceof Response.MapUpdate update
+                                && update.snapshot().getLength() > 0
+                        ? MAP_BYTES
+                        : encodedResponse.length;
+                long nowNanos = cluster.scheduler.readNanos();
+                linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + LINK_NANOS_PER_BYTE * byteCount;
+                respondingNodes.add(target);
+                loop.schedule(linkIdleNanos - nowNanos, () -> {
+                    respondingNodes.remove(target);
+                    handler.accept(Response.CODEC.decode(encodedResponse));
+                });
+            });
+        }
+
+        @Override
+        public long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
+            return respondingNodes.contains(target) ? loop.readNanos() : sendNanos;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.epochstore.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When one socket last received data, or sent a part of a backlog. It asks the kernel, since socket buffers, TLS records and
+ * {@link ReceiveThreshold} hide seconds of a slow transfer from the loop. The kernel of a paused peer acknowledges small
+ * requests at once and then nothing, so neither counts.
+ */
+final class SocketProgress {
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_INFO = 11;
+
+    // Offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks the last field.
+    private static final int UNACKED_SEGMENTS_OFFSET = 24;
+    private static final int LAST_DATA_SENT_OFFSET = 44;
+    private static final int LAST_DATA_RECEIVED_OFFSET = 52;
+    private static final int LAST_ACK_RECEIVED_OFFSET = 56;
+    private static final int UNSENT_BYTES_OFFSET = 144;
+    private static final ChannelOption<ByteBuffer> INFO =
+            new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, UNSENT_BYTES_OFFSET + Integer.BYTES);
+
+    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private long progressNanos;
+    private long sampleNanos;
+
+    SocketProgress(long nowNanos) {
+        progressNanos = nowNanos;
+        sampleNanos = nowNanos;
+    }
+
+    /** Returns the time of the last progress, or that of the constructor's call. {@code channel} is null until it has connected. */
+    long getProgressNanos(@Nullable Channel channel, long nowNanos) {
+        if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS && channel instanceof EpollSocketChannel) {
+            sampleNanos = nowNanos;
+            try {
+                long idleNanos = computeIdleNanos(channel.config().getOption(INFO));
+                progressNanos += Math.max(0, nowNanos - idleNanos - progressNanos);
+            } catch (ChannelException _) {
+                // The socket's thread has closed it.
+            }
+        }
+        return progressNanos;
+    }
+
+    private static long computeIdleNanos(ByteBuffer info) {
+        info.order(ByteOrder.nativeOrder());
+        int idleMillis = info.getInt(LAST_DATA_RECEIVED_OFFSET);
+        // A delayed acknowledgment explains one segment.
+        if (info.getInt(UNSENT_BYTES_OFFSET) > 0 || info.getInt(UNACKED_SEGMENTS_OFFSET) > 1) {
+            idleMillis = Math.min(
+                    idleMillis, Math.max(info.getInt(LAST_DATA_SENT_OFFSET), info.getInt(LAST_ACK_RECEIVED_OFFSET)));
+        }
+        return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(idleMillis));
+    }
+}
