@@ -3,6 +3,7 @@ package io.epochstore.client;
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
@@ -43,7 +44,11 @@ final class WriteOperation extends ClientOperation {
     private long lastUploadProgressNanos;
     private long lastPongNanos;
     private @Nullable UploadBarrier uploadBarrier;
+    private boolean hasAcknowledgment;
+    private long firstAcknowledgmentNanos;
     private boolean isSaved;
+    private long savedEpoch;
+    private boolean isReported;
     private boolean hasFailedReplica;
 
     private WriteOperation(
@@ -197,20 +202,43 @@ final class WriteOperation extends ClientOperation {
 
     void handleAcknowledgment(ReplicaWrite replica) {
         long epoch = replica.getAcknowledgedEpoch();
-        int acknowledgmentCount = 0;
-        int presentCount = 0;
-        for (ReplicaWrite other : replicas) {
-            if (other.getAcknowledgedEpoch() == epoch) {
-                acknowledgmentCount++;
-                presentCount += other.wasPresent() ? 1 : 0;
-            }
+        if (!hasAcknowledgment) {
+            hasAcknowledgment = true;
+            firstAcknowledgmentNanos = context.loop.readNanos();
         }
-        boolean isNewlySaved = !isSaved && acknowledgmentCount >= ReplicaSet.WRITE_QUORUM;
-        isSaved |= isNewlySaved;
+        if (!isSaved && countAcknowledgments(epoch, false) >= ReplicaSet.WRITE_QUORUM) {
+            isSaved = true;
+            savedEpoch = epoch;
+        }
         advance();
-        if (isNewlySaved) {
-            boolean wasAlreadySaved = presentCount >= ReplicaSet.WRITE_QUORUM && !mayHaveFoundOwnCopies(epoch);
-            callback.accept(new PutResult.Saved(digest, source.getSize(), epoch, wasAlreadySaved));
+        if (!isSaved || isReported) {
+            return;
+        }
+        // A substitute lacks the old blobs, so the third member must tell whether the blob was saved before.
+        long waitNanos = countAcknowledgments(savedEpoch, true) == 1 && !hasRetried
+                ? firstAcknowledgmentNanos + Limits.MAX_TIE_BREAK_NANOS - context.loop.readNanos()
+                : 0;
+        if (waitNanos > 0) {
+            context.loop.schedule(waitNanos, this::reportSaved);
+        } else {
+            reportSaved();
+        }
+    }
+
+    private int countAcknowledgments(long epoch, boolean mustHaveBeenPresent) {
+        int count = 0;
+        for (ReplicaWrite replica : replicas) {
+            count += replica.getAcknowledgedEpoch() == epoch && (replica.wasPresent() || !mustHaveBeenPresent) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private void reportSaved() {
+        if (isSaved && !isReported) {
+            isReported = true;
+            boolean wasAlreadySaved = countAcknowledgments(savedEpoch, true) >= ReplicaSet.WRITE_QUORUM
+                    && !mayHaveFoundOwnCopies(savedEpoch);
+            callback.accept(new PutResult.Saved(digest, source.getSize(), savedEpoch, wasAlreadySaved));
         }
     }
 
@@ -310,5 +338,6 @@ final class WriteOperation extends ClientOperation {
         admission.leaveQueues();
         replicas.forEach(ReplicaWrite::release);
         source.close();
+        reportSaved();
     }
 }

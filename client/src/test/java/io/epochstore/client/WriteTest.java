@@ -104,6 +104,21 @@ class WriteTest {
         assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, false));
     }
 
+    /** Node 1 lacks the blob, as a substitute does, and node 3 answers last. */
+    @ParameterizedTest
+    @CsvSource({"50, true", "3000, false"})
+    void thirdMemberDecidesWhetherTheBlobWasSavedIfItAnswersSoon(int delayMillis, boolean expectedAlreadySaved) {
+        byte[] duplicate = createContent(1, 100);
+        cluster.storeBlob(duplicate, 2, 3);
+        cluster.delayResponses(3, _ -> Duration.ofMillis(delayMillis));
+
+        assertThat(cluster.put(duplicate))
+                .isInstanceOfSatisfying(
+                        PutResult.Saved.class,
+                        saved -> assertThat(saved.wasAlreadySaved()).isEqualTo(expectedAlreadySaved));
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(110));
+    }
+
     @Test
     void sendsEachChunkOnceToReplicasThatTakeFourSecondsForAWindow() {
         int chunkCount = Limits.UPLOAD_WINDOW_CHUNKS;

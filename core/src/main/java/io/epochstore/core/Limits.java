@@ -1,5 +1,7 @@
 package io.epochstore.core;
 
+import java.util.concurrent.TimeUnit;
+
 /** Size limits that clients and servers agree on. */
 public final class Limits {
     /** A blob up to this size travels with its first request or response. For a larger one, the digest goes first. */
@@ -23,6 +25,12 @@ public final class Limits {
 
     /** Large enough for a snapshot of the largest cluster map. */
     public static final int MAX_RESPONSE_FRAME_BYTES = 32 << 20;
+
+    /**
+     * If the two replicas that save a write disagree on whether the blob was present, the third decides within this time of the first
+     * acknowledgment. Later, sync could have brought it this write's own copy.
+     */
+    public static final long MAX_TIE_BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private Limits() {}
 }

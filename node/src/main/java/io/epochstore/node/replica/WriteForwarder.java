@@ -1,5 +1,6 @@
 package io.epochstore.node.replica;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
@@ -69,11 +70,14 @@ public final class WriteForwarder {
     }
 
     /** Answers at the quorum of acknowledgments, which all have the write's epoch, or else once all members have. */
-    private static final class Tally implements Consumer<Response> {
+    private final class Tally implements Consumer<Response> {
         private final Consumer<Response> responder;
         private int pendingCount;
         private int storedCount;
         private int presentCount;
+        private long storedEpoch;
+        private long firstStoredNanos;
+        private boolean isAnswered;
         private Response localResponse = Response.DONE;
         private @Nullable Response failure;
 
@@ -92,16 +96,33 @@ public final class WriteForwarder {
             pendingCount--;
             if (response instanceof Response.Stored(long epoch, boolean wasPresent)) {
                 presentCount += wasPresent ? 1 : 0;
-                if (++storedCount == ReplicaSet.WRITE_QUORUM) {
-                    responder.accept(new Response.Saved(epoch, presentCount == storedCount));
+                storedEpoch = epoch;
+                if (++storedCount == 1) {
+                    firstStoredNanos = context.loop().readNanos();
                 }
             } else if (failure == null && response instanceof Response.Failure refusal) {
                 // The client would attribute another member's transport error to this node.
                 failure =
                         refusal.epoch() > 0 ? refusal : new Response.Failure(ErrorCode.UNAVAILABLE, refusal.message());
             }
-            if (pendingCount == 0 && storedCount < ReplicaSet.WRITE_QUORUM) {
+            if (storedCount >= ReplicaSet.WRITE_QUORUM) {
+                long waitNanos = firstStoredNanos
+                        + Limits.MAX_TIE_BREAK_NANOS
+                        - context.loop().readNanos();
+                if (presentCount == 1 && pendingCount > 0 && waitNanos > 0) {
+                    context.loop().schedule(waitNanos, this::answerSaved);
+                } else {
+                    answerSaved();
+                }
+            } else if (pendingCount == 0) {
                 responder.accept(failure == null ? localResponse : failure);
+            }
+        }
+
+        private void answerSaved() {
+            if (!isAnswered) {
+                isAnswered = true;
+                responder.accept(new Response.Saved(storedEpoch, presentCount >= ReplicaSet.WRITE_QUORUM));
             }
         }
     }
