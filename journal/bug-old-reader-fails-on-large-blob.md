@@ -1,11 +1,19 @@
-# A gateway of 0.2.0 fails the first range read of a very large blob (open)
+# A gateway of 0.2.0 failed the first range read of a very large blob
 
-An independent model-run test of the store found it before release 0.3.0.
+**Found by** an independent model-run test of the store, before release 0.3.0.
 
 **Symptom.** During a rolling upgrade, 64 bytes of a 3 GiB blob got 503 after 5 s, on busy CPUs.
 
 **Cause.** An upgraded replica answers `InProgress` while it derives the chunk hashes, which release 0.2.0 takes for a failure.
 
-**Not fixed yet.** Serving that reader by CRC would bring back wrong bytes. Writing the hashes during uploads and scrubs would narrow it, and is untried.
+**Fix.** A `Read` of version 3 says that its reader can wait. For any other, the replica does not send `InProgress`, but reads the range from another node too, and answers if both copies have the same bytes
+(`RangeComparison`). Each copy matched the digest when it was stored, so only the same damage on two nodes, which also preserves the CRC32C, gives wrong bytes. The derivation continues meanwhile.
 
-**Test.** It is expected to fail: `bin/reproduce old-reader-fails-on-large-blob` shows it on real processes.
+Not built:
+
+- Serving that reader by CRC. One damaged copy would give wrong bytes again.
+- Writing the hashes during uploads and scrubs. At an upgrade no blob has them, and a scrub takes long to reach the last one. Every large upload would also be hashed twice.
+
+**Cost.** Until the hashes exist, each such read takes 100 ms longer and crosses the network twice. With only one reachable copy it still fails until then. A reader of this release still waits for the hashes.
+
+**Tests.** `ChecksumCollisionTest.readerThatCannotWaitForTheHashesGetsOnlyBytesThatTwoCopiesHave`, and `bin/reproduce old-reader-fails-on-large-blob`.

@@ -24,6 +24,8 @@ public sealed interface BlobRequest extends Request {
      * @param isHashedByReader whether the reader compares the whole blob with its digest, so that the node need compare only
      *     checksums. Bytes that the node verifies for any other reader match a SHA-256. It answers {@link Response.InProgress} while
      *     it derives the hashes of a large blob
+     * @param acceptsInProgress whether that answer restarts the reader's timeout. If not, bytes that equal another node's copy
+     *     count as verified meanwhile
      */
     @Tag(10)
     record Read(
@@ -33,8 +35,20 @@ public sealed interface BlobRequest extends Request {
             int maxLength,
             boolean isVerifiedByReader,
             long cachedBlobSize,
-            @Since(3) boolean isHashedByReader)
+            @Since(3) boolean isHashedByReader,
+            @Since(3) boolean acceptsInProgress)
             implements BlobRequest, Relayable {
+        public Read(
+                long epoch,
+                Digest digest,
+                long offset,
+                int maxLength,
+                boolean isVerifiedByReader,
+                long cachedBlobSize,
+                boolean isHashedByReader) {
+            this(epoch, digest, offset, maxLength, isVerifiedByReader, cachedBlobSize, isHashedByReader, true);
+        }
+
         public Read(
                 long epoch,
                 Digest digest,

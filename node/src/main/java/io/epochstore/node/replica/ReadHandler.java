@@ -90,7 +90,14 @@ public final class ReadHandler {
             return;
         }
         Mode mode = chooseMode(request);
-        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), mode, responder)
+        Consumer<Response> handler = response -> {
+            if (response instanceof Response.InProgress && !request.acceptsInProgress()) {
+                RangeComparison.compareCopies(context, request, responder);
+            } else {
+                responder.accept(response);
+            }
+        };
+        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), mode, handler)
                 .readCopy();
     }
 
