@@ -9,4 +9,4 @@ cluster gave 1, which is restarted without end.
 
 **Cost.** None.
 
-**Test.** `StartFailureTest`. The certificate has no test.
+**Test.** `StartFailureTest`.
