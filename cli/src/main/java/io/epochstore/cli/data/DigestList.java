@@ -46,11 +46,11 @@ final class DigestList {
         return digests;
     }
 
-    /** Unlike {@link BufferedReader#readLine}, bounds the line. Returns false at the end of the input. */
+    /** Unlike {@link BufferedReader#readLine}, bounds the line, and also ends it at the NUL of {@code sha256sum --zero}. Returns false at the end of the input. */
     private static boolean readLine(Reader reader, StringBuilder line) throws IOException {
         line.setLength(0);
         int character;
-        while ((character = reader.read()) >= 0 && character != '\n') {
+        while ((character = reader.read()) >= 0 && character != '\n' && character != 0) {
             if (line.append((char) character).length() > MAX_LINE_LENGTH) {
                 throw new IllegalArgumentException("it exceeds the limit of %d characters".formatted(MAX_LINE_LENGTH));
             }

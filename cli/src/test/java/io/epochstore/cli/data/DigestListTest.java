@@ -39,4 +39,9 @@ class DigestListTest {
 
         assertThat(DigestList.readDigests(new ByteArrayInputStream(input))).containsExactly(first, second);
     }
+
+    @Test
+    void nulEndsALine() throws IOException {
+        assertThat(parseList("%s  a\0%<s  b\0".formatted(HEX))).hasSize(2);
+    }
 }
