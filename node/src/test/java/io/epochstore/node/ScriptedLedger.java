@@ -37,6 +37,8 @@ public final class ScriptedLedger {
 
     public final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
     public final Set<UUID> retiredStoreIds = new HashSet<>();
+
+    public long repairBytesPerSecond = 1 << 30;
     final List<Register> registrations = new ArrayList<>();
 
     /** How far each member's log is ahead of what it has applied. */
@@ -107,7 +109,7 @@ public final class ScriptedLedger {
                         null);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
-                yield new Response.HeartbeatAck(getEpoch(), isLeader, membership.version(), 1 << 30);
+                yield new Response.HeartbeatAck(getEpoch(), isLeader, membership.version(), repairBytesPerSecond);
             }
             case Register register when isLeader -> registerNode(register);
             default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");

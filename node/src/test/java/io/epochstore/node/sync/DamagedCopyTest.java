@@ -51,7 +51,8 @@ class DamagedCopyTest extends SyncTestBase {
         for (int offset = 0; offset < size; offset += Limits.CHUNK_BYTES) {
             upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> {});
         }
-        setRepairRate(64 << 10);
+        ledger.repairBytesPerSecond = 64 << 10;
+        runSeconds(1);
         upload.commit(_ -> {});
         disks.getFirst().failReads(name -> name.endsWith(".blob"));
         runSeconds(1);

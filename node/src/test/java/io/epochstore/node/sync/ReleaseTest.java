@@ -14,6 +14,7 @@ import io.epochstore.testkit.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** P10 with damaged copies: node 0 gives its blobs up to nodes 3, 1 and 2. */
@@ -51,9 +52,7 @@ class ReleaseTest extends SyncTestBase {
         stores.forEach(store -> store.appendBlob(DIGEST, new Payload(CONTENT), _ -> {}));
         List<Digest> laterDigests = appendBlobs(48, 256 << 10, 0, 1, 2, 3);
         runSeconds(3);
-        network.setMessageFilter((_, destination, message) -> destination.equals(getEndpoint(3))
-                && message instanceof SyncRequest.ConfirmHeld confirm
-                && confirm.entries().stream().anyMatch(entry -> entry.digest().equals(DIGEST)));
+        dropConfirmationsOfNode3(DIGEST::equals);
 
         changeNode(0, node -> node.withRetiring(true));
         runSeconds(30);
@@ -66,20 +65,17 @@ class ReleaseTest extends SyncTestBase {
     @Test
     void blockedCheckReleasesNoPrefixOnOldConfirmations() {
         saveBlob();
-        appendBlobs(64, 256 << 10, 0, 1, 2);
+        Digest lastDigest = appendBlobs(64, 256 << 10, 0, 1, 2).getLast();
         drainNode0();
-        setRepairRate(1 << 20);
-        runSeconds(30);
-        network.isolate(getEndpoint(3));
+        dropConfirmationsOfNode3(_ -> true);
         changeNode(0, node -> node.withRetiring(true));
         runSeconds(120);
 
         corruptCopies(1, 2);
-        network.reconnect(getEndpoint(3));
+        dropConfirmationsOfNode3(lastDigest::equals);
+        runSeconds(120);
 
-        assertThat(scheduler.runUntil(() -> getCopyState(0) == CopyState.ABSENT, Duration.ofMinutes(2)))
-                .isTrue();
-        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+        assertThat(List.of(0, 3)).allMatch(this::hasIntactCopy);
     }
 
     @Test
@@ -203,6 +199,12 @@ class ReleaseTest extends SyncTestBase {
 
         assertThat(digests).allMatch(digest -> holds(0, digest));
         waitUntil(() -> stores.getFirst().getStatus().blobCount() == 0);
+    }
+
+    private void dropConfirmationsOfNode3(Predicate<Digest> isAffected) {
+        network.setMessageFilter((_, destination, message) -> destination.equals(getEndpoint(3))
+                && message instanceof SyncRequest.ConfirmHeld confirm
+                && confirm.entries().stream().anyMatch(entry -> isAffected.test(entry.digest())));
     }
 
     /** Gives node 0 surplus copies, for whose release nobody waits. */
