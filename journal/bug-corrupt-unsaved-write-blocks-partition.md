@@ -14,6 +14,15 @@ same if the blob was saved, one replica has returned with an old disk, and the o
 would then delete the last copy by itself and answer "not found", where it now answers "unavailable". A safe fix must let the partition
 settle while the digest stays unavailable, which needs a replicated record of the digest that readers and copy counts respect.
 
+A second analysis found no safe fix either, and built none of these:
+
+| Option | Why not |
+|---|---|
+| Skip the entry in sync, and keep the damaged copy | Once the partition settles, the two other members are a cover, and a read answers "not found" |
+| Copy the damage: each member stores an empty, damaged record of the digest | Reads stay "unavailable", which is safe. But reports, copy counts and releases all wait for damaged copies, and would each need an exception. Health could still not be `OK`, since the blob may have been saved |
+| Prove that the blob is unsaved by two members that lack it and have not restarted | Sound, but here both have restarted. One of them may have acknowledged the blob before it was killed, and returned with an old disk |
+| The failed writer withdraws its copy | It needs a new message, and the replica must know that no other write, existence check or pull has relied on that copy. It adds a way to delete intact copies, and does not help if the writer dies |
+
 **Cost.** The partition waits for an operator.
 
 **Test.** `bin/reproduce corrupt-unsaved-write-blocks-partition`, which is expected to fail.
