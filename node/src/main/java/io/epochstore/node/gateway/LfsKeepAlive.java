@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Keeps a Git LFS client waiting while the node stores or verifies objects. By default it disconnects after 30 s without input. */
 final class LfsKeepAlive {
-    static final Duration INTERVAL = Duration.ofSeconds(20);
+    private static final Duration INTERVAL = Duration.ofSeconds(20);
 
     /** A proxy does not forward an incomplete head, and may take an interim response for the final one. */
     private static final List<String> PROXY_HEADERS =
@@ -15,24 +15,13 @@ final class LfsKeepAlive {
 
     private LfsKeepAlive() {}
 
-    /** Has no effect on other clients, or behind a proxy. Called on the exchange's loop. */
+    /** Has no effect on other clients. Called on the exchange's loop. */
     static void startKeepAlive(HttpExchange exchange) {
-        if (isLfsClient(exchange) && !isProxied(exchange)) {
+        String userAgent = exchange.findHeader(HttpHeaderNames.USER_AGENT);
+        if (userAgent != null
+                && userAgent.startsWith("git-lfs/")
+                && PROXY_HEADERS.stream().allMatch(name -> exchange.findHeader(name) == null)) {
             exchange.startProcessingResponse(INTERVAL);
         }
-    }
-
-    /** Whether the client needs its final response within {@link #INTERVAL}, since no interim one would reach it. */
-    static boolean needsEarlyResponse(HttpExchange exchange) {
-        return isLfsClient(exchange) && isProxied(exchange);
-    }
-
-    private static boolean isLfsClient(HttpExchange exchange) {
-        String userAgent = exchange.findHeader(HttpHeaderNames.USER_AGENT);
-        return userAgent != null && userAgent.startsWith("git-lfs/");
-    }
-
-    private static boolean isProxied(HttpExchange exchange) {
-        return PROXY_HEADERS.stream().anyMatch(name -> exchange.findHeader(name) != null);
     }
 }

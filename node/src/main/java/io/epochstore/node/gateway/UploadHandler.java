@@ -122,7 +122,7 @@ record UploadHandler(EventLoop loop, BlobService service) {
             }
         };
         if (!exchange.hasSmallBody()) {
-            new UploadReceiver(loop, service, exchange, request, callback).start();
+            new UploadReceiver(service, exchange, request, callback).start();
             return;
         }
         exchange.aggregateBody(Limits.MAX_INLINE_BYTES, _ -> {

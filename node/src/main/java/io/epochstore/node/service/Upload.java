@@ -5,9 +5,7 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.runtime.EventLoop;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +38,6 @@ public final class Upload {
     /** Twice the rate below which the client's write would miss its deadline. */
     private static final int MIN_STREAMED_BYTES_PER_TICK = 4 * Limits.CHUNK_BYTES;
 
-    /** An estimate that is too short makes the client upload again. */
-    private static final double ESTIMATE_FACTOR = 1.25;
-
-    private static final Duration MIN_ESTIMATE = Duration.ofSeconds(10);
-    private static final Duration MAX_ESTIMATE = Duration.ofMinutes(30);
-
     private enum State {
         STARTING,
         RECEIVING,
@@ -64,8 +56,6 @@ public final class Upload {
     private boolean isPaused;
     private long startNanos;
     private long sizeAtLastTick;
-    private long saveStartNanos;
-    private long stagedBytesAtSaveStart;
     private EventLoop.Timer timer = () -> {};
 
     /** The source of the write in progress. */
@@ -127,19 +117,6 @@ public final class Upload {
             buffer.endContent();
             advance();
         }
-    }
-
-    /** Returns when the write will probably have ended, or null unless the content is complete, verified and being saved. */
-    public @Nullable Duration estimateRemainingTime() {
-        if (state != State.SAVING || source == null) {
-            return null;
-        }
-        long stagedBytes = source.estimateStagedBytes() - stagedBytesAtSaveStart;
-        long remainingBytes = ReplicaSet.SIZE * buffer.getSize() - source.estimateStagedBytes();
-        // A write that has sent nothing is queued or verifies a copy, which takes an unknown time.
-        double ratio = stagedBytes == 0 ? 1 : (double) remainingBytes / stagedBytes;
-        double nanos = ESTIMATE_FACTOR * ratio * (service.loop.readNanos() - saveStartNanos);
-        return Duration.ofNanos(Math.clamp((long) nanos, MIN_ESTIMATE.toNanos(), MAX_ESTIMATE.toNanos()));
     }
 
     /** Calls the listener no more. A write that has already sent all content may still save the blob. */
@@ -205,8 +182,6 @@ public final class Upload {
             finish(earlyResult);
         } else {
             state = State.SAVING;
-            saveStartNanos = service.loop.readNanos();
-            stagedBytesAtSaveStart = source == null ? 0 : source.estimateStagedBytes();
             if (source == null) {
                 startWrite(digest, buffer.getSize(), () -> {});
             }

@@ -3,8 +3,6 @@ package io.epochstore.node.service;
 import io.epochstore.client.BlobSource;
 import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
-import io.epochstore.core.Limits;
-import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +18,6 @@ final class UploadSource implements BlobSource {
     private final long size;
     private final Runnable onClosed;
     private final List<PendingRead> pendingReads = new ArrayList<>();
-    private long servedBytes;
     private boolean isVerified;
     private boolean isAborted;
 
@@ -41,7 +38,6 @@ final class UploadSource implements BlobSource {
         if (isAborted) {
             callback.accept(ABORTED);
         } else if ((isVerified || offset + length < size) && buffer.canRead(offset, length)) {
-            servedBytes += length;
             buffer.readChunk(offset, length, callback);
         } else {
             pendingReads.add(new PendingRead(offset, length, callback));
@@ -53,13 +49,6 @@ final class UploadSource implements BlobSource {
         abort();
         buffer.release();
         onClosed.run();
-    }
-
-    /** Returns the bytes that all replicas together have received. A window of chunks for each is read but unanswered. */
-    long estimateStagedBytes() {
-        return Math.max(
-                servedBytes - (long) ReplicaSet.SIZE * Limits.UPLOAD_WINDOW_CHUNKS * Limits.CHUNK_BYTES,
-                servedBytes / 4);
     }
 
     /** Called once the content has the expected digest. */

@@ -99,23 +99,6 @@ class UploadTest extends ServiceTestBase {
     }
 
     @Test
-    void estimatesTheEndOfASlowWriteWithoutFallingShort() {
-        diskLatency = Duration.ofMillis(800);
-        TestWriter writer = startUpload(new UploadRequest(null, 80 << 20, null), createContent(80 << 20));
-        assertThat(writer.upload.estimateRemainingTime()).isNull();
-        waitUntil(() -> writer.upload.estimateRemainingTime() != null);
-        scheduler.runFor(Duration.ofSeconds(8));
-        assertThat(writer.result).isNull();
-
-        Duration estimate = writer.upload.estimateRemainingTime();
-        scheduler.runFor(estimate.dividedBy(3));
-        assertThat(writer.result).isNull();
-        scheduler.runFor(estimate.minus(estimate.dividedBy(3)));
-
-        assertThat(writer.result).isInstanceOf(PutResult.Saved.class);
-    }
-
-    @Test
     void savesBurstThatExceedsTheBudget() {
         List<TestWriter> writers = Stream.generate(() -> startPut(createContent(3 << 20)))
                 .limit(24)
