@@ -32,7 +32,11 @@ public record ClientConfig(
     static final int DEFAULT_MAX_CHUNK_COUNT = 112;
     static final long DEFAULT_MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+    /** A longer timeout counts as this one, so that deadlines in nanoseconds cannot overflow. */
+    private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+
     public ClientConfig {
+        timeout = timeout.compareTo(MAX_TIMEOUT) > 0 ? MAX_TIMEOUT : timeout;
         seeds = List.copyOf(seeds);
         if (!timeout.isPositive() || maxOperationCount < 1 || maxChunkCount < 1 || maxArrayBytes < 1) {
             throw new IllegalArgumentException(

@@ -96,6 +96,18 @@ class EpochstoreClientTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE / 1_000_000, Long.MAX_VALUE})
+    void acceptsAPracticallyInfiniteTimeout(long timeoutMillis) {
+        byte[] content = createContent(1, 3 * Limits.CHUNK_BYTES);
+        try (EpochstoreClient otherClient = EpochstoreClient.builder()
+                .seeds(endpoints)
+                .timeout(Duration.ofMillis(timeoutMillis))
+                .build()) {
+            assertThat(otherClient.get(otherClient.put(content).digest())).isEqualTo(content);
+        }
+    }
+
     @Test
     void transfersAFileWhileAReplicaIsDown() throws IOException {
         byte[] content = createContent(1, 12 * Limits.CHUNK_BYTES + 3);
