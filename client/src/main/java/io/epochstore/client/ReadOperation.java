@@ -231,7 +231,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             return;
         }
         if (answers.countAnswers(Answer.ABSENT) > 0) {
-            if (checkAbsence(answers)) {
+            if (!awaitsKnownHolder(answers) && checkAbsence(answers)) {
                 finish(new GetResult.NotFound(), null);
                 return;
             }
@@ -240,6 +240,15 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         if (!answers.expectsPromptAnswer() && !answers.getProof().isCovered()) {
             failOver(answers);
         }
+    }
+
+    /** A range is read of a blob that some node has. Until its write is saved, the others' "absent" answers can be a cover. */
+    private boolean awaitsKnownHolder(ReplicaAnswers current) {
+        return query instanceof ReadQuery.Range
+                && IntStream.range(0, current.route.getPeerCount())
+                        .anyMatch(index -> current.route.isLive(index)
+                                && current.getAnswer(index) != Answer.ABSENT
+                                && current.getAnswer(index) != Answer.EXCLUDED);
     }
 
     /**

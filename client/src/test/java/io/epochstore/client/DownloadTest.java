@@ -27,6 +27,15 @@ class DownloadTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final Digest digest = cluster.storeBlob(CONTENT, 1, 2, 3);
 
+    @Test
+    void waitsForTheOnlyHolderOfABlobThatIsBeingWritten() {
+        byte[] unsavedContent = ScriptedReplica.createContent(7, 3 * Limits.CHUNK_BYTES);
+        Digest unsavedDigest = cluster.storeBlob(unsavedContent, 1);
+        cluster.delayResponses(1, request -> Duration.ofMillis(request instanceof BlobRequest.Read ? 400 : 0));
+
+        assertFound(cluster.get(unsavedDigest), unsavedContent);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100, Limits.CHUNK_BYTES - 1, 20 * Limits.CHUNK_BYTES, 21 * Limits.CHUNK_BYTES})
     void readsARangeThatIsCutAtTheEnd(int offset) {
