@@ -53,7 +53,12 @@ public final class ProtocolClient {
         return context.getRouter().getEpoch();
     }
 
-    /** Adopts {@code map} if it is newer, which saves a client inside a storage node from fetching it. */
+    /** Sets the map, even if it is older. A client inside a storage node gets all its maps this way, and none from other nodes. */
+    public void replaceMap(ClusterMap map) {
+        context.getRouter().replaceMap(map);
+    }
+
+    /** Adopts {@code map} if it is newer. */
     public void adoptMap(ClusterMap map) {
         context.getRouter().adoptMap(map);
     }

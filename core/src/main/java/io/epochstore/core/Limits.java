@@ -21,6 +21,8 @@ public final class Limits {
     /** The most digests in one message. */
     public static final int MAX_MESSAGE_DIGESTS = 8192;
 
+    public static final int MAX_PARTITION_BITS = 16;
+
     public static final int MAX_REQUEST_FRAME_BYTES = 2 << 20;
 
     /** Large enough for a snapshot of the largest cluster map. */

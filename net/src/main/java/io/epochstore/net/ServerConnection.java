@@ -6,6 +6,7 @@ import io.epochstore.core.admission.ConnectionAdmission.Verdict;
 import io.epochstore.core.admission.RequestClass;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.ClientIdentity;
 import io.epochstore.core.message.ErrorCode;
@@ -239,6 +240,9 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
             }
         } catch (VersionException e) {
             sendResponse(requestId, new Failure(ErrorCode.INCOMPATIBLE_VERSION, String.valueOf(e.getMessage())));
+        } catch (DecodeException e) {
+            // A relayed value is first decoded here, if the caller has another version than its source.
+            sendResponse(requestId, new Failure(ErrorCode.UNAVAILABLE, "malformed relayed value: " + e.getMessage()));
         }
     }
 

@@ -206,7 +206,7 @@ public final class StorageNode implements RequestHandler {
                 responder.accept(new Response.LedgerAddresses(directory.listMembers()));
             case Request.RaiseMark raise -> controlHandler.raiseMark(raise.mark(), responder);
             case Request.AnnounceMap(long epoch, Endpoint source) -> {
-                mapWatcher.observeEpoch(epoch, source);
+                mapWatcher.observeAnnouncement(epoch, source);
                 responder.accept(Response.DONE);
             }
             case EntryRequest _ ->
@@ -230,6 +230,11 @@ public final class StorageNode implements RequestHandler {
     /** Adds a listener for every map that the node adopts. It may see an epoch twice. */
     public void addMapListener(Consumer<ClusterMap> listener) {
         view.addListener(listener);
+    }
+
+    /** See {@link LocalView#setRoutingListener}. */
+    public void setRoutingListener(Consumer<ClusterMap> listener) {
+        view.setRoutingListener(listener);
     }
 
     /** Sets what is told that the node can never serve, such as after the ledger refused its registration. */

@@ -2,7 +2,9 @@ package io.epochstore.client.routing;
 
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.MapHistory;
+import io.epochstore.core.message.Request.AnnounceMap;
 import io.epochstore.core.message.Request.GetMap;
+import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.MapUpdate;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * request starts only if the pending ones are overdue, so a node that pauses at that moment does not stall writes.
  * Each answer is the whole update, so on a slow link a further request delays the pending one. See {@code
  * journal/bug-map-fetches-sustain-overload.md}.
+ *
+ * <p>A gateway only tells its node of the epoch. The node gets the map, from the ledger if it can, and passes it on.
  */
 final class MapFetcher {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -46,6 +50,9 @@ final class MapFetcher {
     /** In a lasting outage or overload, the batches ask each seed once in this time. */
     private static final double SEED_BUDGET_REFILL_SECONDS = 10;
 
+    /** A reported epoch may be false. It is forgotten after this time, unless a node reports it again. */
+    private static final long REPORT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Router router;
     private final EventLoop loop;
     private final MapHistory history;
@@ -57,6 +64,8 @@ final class MapFetcher {
 
     private final List<SentRequest> pendingRequests = new ArrayList<>();
     private long overdueNanos = MIN_OVERDUE_NANOS;
+    private long lastReportNanos;
+    private boolean isAnnouncing;
     private int unsuccessfulFetchCount;
     private long lastStartNanos;
     private long pendingSinceNanos;
@@ -72,6 +81,9 @@ final class MapFetcher {
     }
 
     boolean isBehind() {
+        if (history.getEpoch() < highestKnownEpoch && loop.readNanos() - lastReportNanos >= REPORT_EXPIRY_NANOS) {
+            highestKnownEpoch = 1;
+        }
         return history.getEpoch() < highestKnownEpoch;
     }
 
@@ -82,7 +94,10 @@ final class MapFetcher {
 
     /** Fetches {@code epoch}, which {@code source} has reported. */
     void fetchEpoch(long epoch, Peer source) {
-        highestKnownEpoch = Math.max(highestKnownEpoch, epoch);
+        if (!isBehind() || epoch >= highestKnownEpoch) {
+            highestKnownEpoch = epoch;
+            lastReportNanos = loop.readNanos();
+        }
         if (isRequestDue()) {
             sendRequest(source);
         }
@@ -135,7 +150,26 @@ final class MapFetcher {
         }
     }
 
+    private void announceEpoch(Peer source) {
+        lastStartNanos = loop.readNanos();
+        if (!isBehind()) {
+            // The answer reports the source's epoch.
+            source.sendRequest(Lane.INTERACTIVE, new Ping(), REQUEST_TIMEOUT_NANOS, _ -> {});
+        } else if (!isAnnouncing) {
+            isAnnouncing = true;
+            unsuccessfulFetchCount = 1;
+            var announcement = new AnnounceMap(highestKnownEpoch, source.getEndpoint());
+            router.listSeeds()
+                    .getFirst()
+                    .sendRequest(Lane.INTERACTIVE, announcement, REQUEST_TIMEOUT_NANOS, _ -> isAnnouncing = false);
+        }
+    }
+
     private void sendRequest(Peer source) {
+        if (router.hasLocalNode()) {
+            announceEpoch(source);
+            return;
+        }
         lastStartNanos = loop.readNanos();
         if (pendingRequests.isEmpty()) {
             pendingSinceNanos = lastStartNanos;

@@ -106,9 +106,13 @@ public final class Router {
 
     public void adoptMap(ClusterMap map) {
         if (map.epoch() > getEpoch()) {
-            history.adoptSnapshot(map);
-            handleMapChange();
+            replaceMap(map);
         }
+    }
+
+    public void replaceMap(ClusterMap map) {
+        history.replaceMap(map);
+        handleMapChange();
     }
 
     /** Returns the route of the digest's partition, or null if there is no map or it has no placement. */
@@ -153,6 +157,11 @@ public final class Router {
     /** Returns the budget for the retries of operations that have already run for a long time. */
     public RequestBudget getRetryBudget() {
         return retryBudget;
+    }
+
+    /** Whether the client is a node's gateway. That node is its only seed. */
+    boolean hasLocalNode() {
+        return localNodeName != null;
     }
 
     long getStartedOperationCount() {

@@ -5,6 +5,7 @@ import io.epochstore.core.codec.CompressedCodec;
 import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.settings.Settings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -66,7 +67,15 @@ public record MapDelta(
             return map.assignments();
         }
         Assignment[] assignments = map.assignments().toArray(new Assignment[map.getPartitionCount()]);
-        changes.forEach(change -> assignments[change.partition()] = change.assignment());
+        for (Change change : changes) {
+            if (change.partition() < 0 || change.partition() >= assignments.length) {
+                throw new IllegalArgumentException("%s has no partition=%d".formatted(map, change.partition()));
+            }
+            assignments[change.partition()] = change.assignment();
+        }
+        if (!map.hasPlacement() && Arrays.asList(assignments).contains(null)) {
+            throw new IllegalArgumentException("the first placement, of epoch=%d, omits a partition".formatted(epoch));
+        }
         return List.of(assignments);
     }
 }

@@ -115,9 +115,9 @@ public final class Gateway implements AutoCloseable {
         return resources.chunks();
     }
 
-    /** Passes a map of the node to the clients, which then need not fetch it. May be called from any thread. */
+    /** Passes the node's routing map to the clients, which have no other source. May be called from any thread. */
     public void adoptMap(ClusterMap map) {
-        shards.forEach(shard -> shard.loop().execute(() -> shard.client().adoptMap(map)));
+        shards.forEach(shard -> shard.loop().execute(() -> shard.client().replaceMap(map)));
     }
 
     /** Waits a few seconds for the requests in progress. */

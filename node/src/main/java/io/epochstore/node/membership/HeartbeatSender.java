@@ -136,7 +136,7 @@ public final class HeartbeatSender {
         if (ack.epoch() < sentEpoch) {
             mapWatcher.avoidMember(member);
         }
-        mapWatcher.observeEpoch(ack.epoch(), member);
+        mapWatcher.observeMemberEpoch(ack.epoch(), member);
         if (ack.membershipVersion() != directory.getMembership().version()) {
             majorityCheck.refresh();
         }

@@ -97,6 +97,7 @@ public final class LeaseKeeper {
         pendingRenewals.removeIf(renewal -> startNanos - renewal.startNanos >= EpochLease.DURATION_NANOS);
         majorityCheck.readEpochInBackground(epoch -> {
             if (epoch > 0) {
+                context.view().recordFreshEpoch(epoch);
                 pendingRenewals.addLast(new Renewal(startNanos, epoch));
                 applyRenewals();
             }

@@ -4,7 +4,6 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
-import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.EventLoop;
@@ -34,12 +33,14 @@ public final class LocalView {
     private record EpochWaiter(long epoch, long deadlineNanos, Runnable task) {}
 
     private final EventLoop loop;
-    private final MapHistory history = new MapHistory();
+    private final KnownMaps maps = new KnownMaps();
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private Deque<EpochWaiter> waiters = new ArrayDeque<>();
     private boolean isExpiryScheduled;
     private LongConsumer lagHandler = epoch -> {};
 
+    private Consumer<ClusterMap> routingListener = map -> {};
+    private @Nullable ClusterMap publishedRoutingMap;
     private int nodeId;
     private long incarnation;
     private boolean isRetired;
@@ -56,28 +57,53 @@ public final class LocalView {
         listeners.add(listener);
     }
 
+    /** Sets what receives each map by which requests are to be routed. Its epoch falls if a peer's map proves false. */
+    public void setRoutingListener(Consumer<ClusterMap> listener) {
+        routingListener = listener;
+    }
+
     /** Sets what is told that an epoch exists which this node lacks. */
     void setLagHandler(LongConsumer handler) {
         lagHandler = handler;
     }
 
     public @Nullable ClusterMap findMap() {
-        return history.findMap();
+        return maps.getAdoptedHistory().findMap();
     }
 
     /** Returns the map of a node that is known to have one, such as a registered node. */
     public ClusterMap getMap() {
-        return Objects.requireNonNull(history.findMap(), "the node has no map");
+        return Objects.requireNonNull(findMap(), "the node has no map");
     }
 
     /** Returns the epoch of the map, which may be a stored one. */
     public long getMapEpoch() {
-        return history.getEpoch();
+        return maps.getAdoptedHistory().getEpoch();
+    }
+
+    /** Whether the map is from a ledger member or the node's disk, and not from a peer. */
+    public boolean isMapFromLedger() {
+        return maps.isAdoptedFromLedger();
+    }
+
+    /** Returns the newest map that is not from a peer, or null. */
+    @Nullable
+    ClusterMap findLedgerMap() {
+        return maps.getLedgerHistory().findMap();
+    }
+
+    /** Returns the epoch of {@link #findLedgerMap}, or 0. */
+    long getLedgerMapEpoch() {
+        return maps.getLedgerHistory().getEpoch();
+    }
+
+    long getRoutingEpoch() {
+        return maps.getRoutingHistory().getEpoch();
     }
 
     /** Returns the epoch that the node may state: 0 unless it is registered (P1). */
     public long getReportedEpoch() {
-        return self == null ? 0 : history.getEpoch();
+        return self == null ? 0 : getMapEpoch();
     }
 
     public boolean isRegistered() {
@@ -140,12 +166,12 @@ public final class LocalView {
     }
 
     public MapUpdate createUpdate(long afterEpoch) {
-        return history.createUpdate(afterEpoch);
+        return maps.getRoutingHistory().createUpdate(afterEpoch);
     }
 
     /** Whether the node is registered and at {@code epoch} or later. */
     public boolean isAtLeast(long epoch) {
-        return self != null && history.getEpoch() >= epoch;
+        return self != null && getMapEpoch() >= epoch;
     }
 
     /** Whether the lack of a copy is evidence for a reader at {@code epoch} (P6). */
@@ -158,7 +184,7 @@ public final class LocalView {
      * a node that is not registered. The task checks {@link #isAtLeast}.
      */
     public void awaitEpoch(long epoch, Runnable task) {
-        if (self == null || history.getEpoch() >= epoch || waiters.size() >= MAX_EPOCH_WAITERS) {
+        if (self == null || getMapEpoch() >= epoch || waiters.size() >= MAX_EPOCH_WAITERS) {
             task.run();
             return;
         }
@@ -168,22 +194,40 @@ public final class LocalView {
     }
 
     void adoptStoredMap(ClusterMap map) {
-        history.adoptSnapshot(map);
+        maps.getLedgerHistory().adoptSnapshot(map);
         publishMap();
     }
 
-    void adoptUpdate(MapUpdate update) {
-        if (history.applyUpdate(update)) {
+    void adoptLedgerUpdate(MapUpdate update) {
+        if (maps.applyLedgerUpdate(update)) {
             publishMap();
-            LOG.debug("adopted epoch={}", history.getEpoch());
+            LOG.debug("adopted epoch={}", getMapEpoch());
         }
+    }
+
+    void adoptPeerUpdate(MapUpdate update) {
+        if (maps.applyPeerUpdate(update, self)) {
+            publishMap();
+        }
+        publishRoutingMap();
+    }
+
+    /** Records an epoch from the authentic answer of a ledger member. */
+    void recordAttestedEpoch(long epoch) {
+        maps.recordAttestedEpoch(epoch);
+    }
+
+    /** Records the result of a linearizable read of the ledger. */
+    void recordFreshEpoch(long epoch) {
+        maps.recordFreshEpoch(epoch);
+        publishRoutingMap();
     }
 
     /** Records the ledger's reply. The node is registered once its map reaches {@code newIncarnation}. */
     void setRegistration(int newNodeId, long newIncarnation) {
         nodeId = newNodeId;
         incarnation = newIncarnation;
-        if (history.getEpoch() >= incarnation) {
+        if (getMapEpoch() >= incarnation) {
             publishMap();
         } else {
             lagHandler.accept(incarnation);
@@ -192,7 +236,7 @@ public final class LocalView {
 
     /** Whether the map has passed this process's registration and does not name it, so it must register again (P1). */
     boolean isRegistrationSuperseded() {
-        return self == null && incarnation != 0 && history.getEpoch() >= incarnation;
+        return self == null && incarnation != 0 && getMapEpoch() >= incarnation;
     }
 
     void clearRegistration() {
@@ -209,7 +253,17 @@ public final class LocalView {
         }
         isRetired |= self != null && self.state() == NodeState.RETIRED;
         listeners.forEach(listener -> listener.accept(map));
+        publishRoutingMap();
         releaseWaiters();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void publishRoutingMap() {
+        ClusterMap map = maps.getRoutingHistory().findMap();
+        if (map != null && map != publishedRoutingMap) {
+            publishedRoutingMap = map;
+            routingListener.accept(map);
+        }
     }
 
     private void releaseWaiters() {
@@ -217,7 +271,7 @@ public final class LocalView {
         Deque<EpochWaiter> candidates = waiters;
         waiters = new ArrayDeque<>();
         for (EpochWaiter waiter : candidates) {
-            if (self == null || history.getEpoch() >= waiter.epoch || nowNanos - waiter.deadlineNanos >= 0) {
+            if (self == null || getMapEpoch() >= waiter.epoch || nowNanos - waiter.deadlineNanos >= 0) {
                 waiter.task.run();
             } else {
                 waiters.addLast(waiter);

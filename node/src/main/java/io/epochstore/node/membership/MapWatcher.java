@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps the node's map current.  A long poll on a random ledger member delivers each epoch, so the members share the
  * cost of sending it. If the node hears of an epoch that the poll has not delivered, it also asks other members.
  *
- * <p>It asks peers only while its own connections reach no majority of the ledger. A map is not signed, so a stolen node could otherwise
- * give it any map.
+ * <p>It asks peers only while its own connections reach no majority of the ledger. A map is not signed, so {@link KnownMaps} limits
+ * the effects of theirs.
  */
 public final class MapWatcher {
     private static final int POLL_WAIT_MILLIS = 5000;
@@ -65,8 +65,21 @@ public final class MapWatcher {
         sendPoll(pickRandom(directory.listMembersAndSeeds()));
     }
 
+    /** Notes that a ledger member has named {@code epoch} in an authentic answer. */
+    void observeMemberEpoch(long epoch, Endpoint member) {
+        context.view().recordAttestedEpoch(epoch);
+        observeEpoch(epoch, member);
+    }
+
+    /** Notes that a peer, or the node's own gateway, claims that {@code source} has {@code epoch}. */
+    public void observeAnnouncement(long epoch, Endpoint source) {
+        if (epoch > context.view().getRoutingEpoch()) {
+            observeEpoch(epoch, source);
+        }
+    }
+
     /** Notes that {@code epoch} exists, and that {@code source}, if known, has it. */
-    public void observeEpoch(long epoch, @Nullable Endpoint source) {
+    private void observeEpoch(long epoch, @Nullable Endpoint source) {
         if (epoch <= context.view().getMapEpoch()) {
             return;
         }
@@ -100,12 +113,12 @@ public final class MapWatcher {
     private void sendPoll(Endpoint target) {
         long generation = ++pollGeneration;
         pollTarget = target;
-        long afterEpoch = context.view().getMapEpoch();
+        long afterEpoch = context.view().getLedgerMapEpoch();
         sendRequest(target, new GetMap(afterEpoch, POLL_WAIT_MILLIS), POLL_TIMEOUT_NANOS, response -> {
             if (response instanceof MapUpdate update) {
-                context.view().adoptUpdate(update);
+                context.view().adoptLedgerUpdate(update);
             }
-            context.loop().schedule(context.view().getMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
+            context.loop().schedule(context.view().getLedgerMapEpoch() > afterEpoch ? 0 : RETRY_NANOS, () -> {
                 if (generation == pollGeneration) {
                     sendPoll(chooseNextTarget(target, afterEpoch, response));
                 }
@@ -137,11 +150,17 @@ public final class MapWatcher {
         if (pendingRequests.stream().anyMatch(pending -> pending.isInTransfer(nowNanos))) {
             return;
         }
-        var request = new GetMap(context.view().getMapEpoch(), 0);
+        LocalView view = context.view();
         for (Endpoint source : selectSources()) {
+            boolean isMember = directory.listMembersAndSeeds().contains(source);
+            var request = new GetMap(isMember ? view.getLedgerMapEpoch() : view.getMapEpoch(), 0);
             sendRequest(source, request, FETCH_TIMEOUT_NANOS, response -> {
                 if (response instanceof MapUpdate update) {
-                    context.view().adoptUpdate(update);
+                    if (isMember) {
+                        view.adoptLedgerUpdate(update);
+                    } else {
+                        view.adoptPeerUpdate(update);
+                    }
                 }
             });
         }

@@ -61,7 +61,7 @@ final class ProbedMembers {
             member.progress = progress;
         }
         fence.recordAnswer(progress.epoch(), answeredMinWriteEpoch);
-        mapWatcher.observeEpoch(progress.epoch(), endpoint);
+        mapWatcher.observeMemberEpoch(progress.epoch(), endpoint);
     }
 
     Member getMember(Endpoint endpoint) {

@@ -46,11 +46,12 @@ public final class ViewPersister {
         }
         nextSaveNanos = context.loop().readNanos();
         context.loop().scheduleRepeating(MIN_INTERVAL_NANOS, this::saveIfChanged);
-        context.view().addListener(this::saveIfUrgent);
+        context.view().addListener(_ -> saveIfUrgent());
     }
 
-    private void saveIfUrgent(ClusterMap map) {
-        if (isSaveUrgent(map)) {
+    private void saveIfUrgent() {
+        ClusterMap map = context.view().findLedgerMap();
+        if (map != null && isSaveUrgent(map)) {
             saveIfChanged();
         }
     }
@@ -77,7 +78,7 @@ public final class ViewPersister {
     }
 
     private void saveIfChanged() {
-        ClusterMap map = context.view().findMap();
+        ClusterMap map = context.view().findLedgerMap();
         long nowNanos = context.loop().readNanos();
         boolean isDue = nowNanos - nextSaveNanos >= 0;
         if (map == null
@@ -101,7 +102,7 @@ public final class ViewPersister {
         context.loop().offload(() -> CODEC.encode(view, map.clusterVersion()), bytes -> {
             isEncoding = false;
             context.store().saveMetadata(bytes);
-            saveIfUrgent(context.view().getMap());
+            saveIfUrgent();
         });
     }
 }

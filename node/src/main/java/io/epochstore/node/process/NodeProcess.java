@@ -202,10 +202,8 @@ public final class NodeProcess implements AutoCloseable {
                         BootId.CURRENT),
                 transport,
                 datagrams,
-                map -> {
-                    gateway.adoptMap(map);
-                    entries.adoptMap(map);
-                },
+                entries::adoptMap,
+                gateway::adoptMap,
                 this::stopAfterFatalError);
         LOG.info(
                 "storage node started: endpoint={} httpUrl={} dataDirectory={}",

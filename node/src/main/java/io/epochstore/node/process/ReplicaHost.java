@@ -60,6 +60,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             Transport transport,
             DatagramTransport datagrams,
             Consumer<ClusterMap> mapListener,
+            Consumer<ClusterMap> routingListener,
             Consumer<StopCause> fatalErrorHandler) {
         loop.execute(() -> {
             var socket = new ProbeSocket(datagrams);
@@ -69,6 +70,7 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
             node.setFatalErrorHandler(fatalErrorHandler);
             node.addMapListener(gossip::adoptMap);
             node.addMapListener(mapListener);
+            node.setRoutingListener(routingListener);
             node.addMapListener(map -> loop.setPollInterval(map.settings().getValue(Setting.POLL_INTERVAL)));
             node.start();
             node.startDiagnostics(new DiagnosticsReporter.Sources(loadMeter, rpcMeter, gossip.getProbeLog()));

@@ -97,6 +97,9 @@ final class Releaser implements ReleaseCheck.Owner {
      * node that leaves for good does not wait, since the partition may need its blobs to settle.
      */
     private boolean isReleasable(int partition) {
+        if (!view.isMapFromLedger()) {
+            return false; // A peer's map could name any nodes as the members that confirm the copies.
+        }
         if (retiredEndpoint != null) {
             return view.getMap().hasPlacement();
         }

@@ -1,0 +1,75 @@
+package io.epochstore.core.map;
+
+import io.epochstore.core.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the structure of a received map, on which all code that reads a map relies. */
+public final class MapValidation {
+    private MapValidation() {}
+
+    /** Throws {@link IllegalArgumentException} unless {@code map} is well-formed, and can follow the valid map {@code previous}. */
+    @SuppressWarnings("ReferenceEquality") // A delta keeps the instances that it does not change.
+    public static void checkMap(ClusterMap map, @Nullable ClusterMap previous) {
+        if (map.partitionBits() < 1 || map.partitionBits() > Limits.MAX_PARTITION_BITS) {
+            throw new IllegalArgumentException("invalid partitionBits=" + map.partitionBits());
+        }
+        if (map.hasPlacement() && map.assignments().size() != map.getPartitionCount()) {
+            throw new IllegalArgumentException("%s has partitionBits=%d".formatted(map, map.partitionBits()));
+        }
+        checkNodes(map);
+        if (previous != null
+                && (!map.clusterId().equals(previous.clusterId())
+                        || map.partitionBits() != previous.partitionBits()
+                        || (previous.hasPlacement() && !map.hasPlacement()))) {
+            throw new IllegalArgumentException("%s is not of the same cluster as %s".formatted(map, previous));
+        }
+        List<Assignment> checked =
+                previous != null && previous.nodes().stream().allMatch(node -> map.findNode(node.id()) != null)
+                        ? previous.assignments()
+                        : List.of();
+        if (checked == map.assignments()) {
+            return;
+        }
+        for (int partition = 0; partition < map.assignments().size(); partition++) {
+            if (checked.isEmpty() || checked.get(partition) != map.getAssignment(partition)) {
+                checkAssignment(map, partition);
+            }
+        }
+    }
+
+    private static void checkNodes(ClusterMap map) {
+        int previousId = -1;
+        for (NodeInfo node : map.nodes()) {
+            if (node.id() <= previousId) {
+                throw new IllegalArgumentException("nodeId=%d follows nodeId=%d".formatted(node.id(), previousId));
+            }
+            if (node.stopRequestEpoch() > map.epoch()) {
+                throw new IllegalArgumentException(
+                        "%s has stopRequestEpoch=%d".formatted(map, node.stopRequestEpoch()));
+            }
+            previousId = node.id();
+        }
+    }
+
+    private static void checkAssignment(ClusterMap map, int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        ReplicaSet set = assignment.current();
+        if (set.nodeId0() == set.nodeId1() || set.nodeId0() == set.nodeId2() || set.nodeId1() == set.nodeId2()) {
+            throw new IllegalArgumentException(
+                    "partition=%d has the repeated members %s".formatted(partition, set.listNodeIds()));
+        }
+        checkNodesExist(map, assignment.listAssignedNodeIds());
+        checkNodesExist(map, assignment.formerHolderIds());
+        checkNodesExist(
+                map, assignment.syncedEpochs().stream().map(SyncedEpoch::nodeId).toList());
+    }
+
+    private static void checkNodesExist(ClusterMap map, List<Integer> nodeIds) {
+        for (int nodeId : nodeIds) {
+            if (map.findNode(nodeId) == null) {
+                throw new IllegalArgumentException("%s lacks the assigned nodeId=%d".formatted(map, nodeId));
+            }
+        }
+    }
+}
