@@ -112,6 +112,7 @@ final class ScriptedSchedule {
             machine.getDirectory().takeBackup();
         }
         cluster.beginDisturbance();
+        cluster.readDisturbances.beginDisturbance((_, _) -> true, Duration.ZERO);
         Runnable removeFilter = environment.addFilter(this::isHeldBack);
         for (String step : steps.split(",", -1)) {
             environment.trace(() -> "step " + step.strip());

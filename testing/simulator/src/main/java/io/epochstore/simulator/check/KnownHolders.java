@@ -48,7 +48,7 @@ public final class KnownHolders implements ClusterListener {
                 >= startNanos;
     }
 
-    boolean hasDiscardedSince(StorageMachine machine, Digest digest, long startNanos) {
+    public boolean hasDiscardedSince(StorageMachine machine, Digest digest, long startNanos) {
         return discardNanos.getOrDefault(new Discard(machine, digest), -1L) >= startNanos;
     }
 

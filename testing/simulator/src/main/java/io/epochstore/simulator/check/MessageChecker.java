@@ -178,11 +178,11 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         savedBlobs.recordAcknowledgment(machine, digest, epoch, receiveNanos);
     }
 
-    /** Unless a fault has made its queue long, a node serves the copies that it holds in any state, also when it is cut off or not registered. */
+    /** Unless a fault of its own has made its queue long, a node serves the copies that it holds in any state, also when it is cut off or not registered. */
     private void checkUnservedRead(StorageMachine machine, Request request, Response response, long receiveNanos) {
         if (response instanceof Response.Failure failure
                 && failure.code() == ErrorCode.OVERLOADED
-                && !cluster.isUndisturbedSince(receiveNanos)) {
+                && cluster.readDisturbances.isNodeDisturbedSince(machine.getEndpoint(), receiveNanos)) {
             return;
         }
         if (request instanceof BlobRequest.ReadInline || request instanceof BlobRequest.Read) {

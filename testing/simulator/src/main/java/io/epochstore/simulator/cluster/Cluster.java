@@ -31,6 +31,7 @@ public final class Cluster {
 
     public final Environment environment;
     public final OrderedLog log;
+    public final ReadDisturbances readDisturbances;
 
     /** The record headers in which a bit was flipped. */
     final Set<ByteBuffer> corruptHeaders = new HashSet<>();
@@ -50,6 +51,7 @@ public final class Cluster {
         this.environment = environment;
         this.shape = shape;
         this.log = new OrderedLog(environment, shape, listeners);
+        readDisturbances = new ReadDisturbances(environment);
     }
 
     public static Endpoint createEndpoint(String name) {

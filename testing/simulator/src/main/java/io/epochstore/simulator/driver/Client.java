@@ -84,10 +84,7 @@ public final class Client {
                         Invariant.SAVED_ON_QUORUM.require(
                                 savedBlobs.isSavedInEpoch(digest, saved.epoch()),
                                 () -> "%s lacks two acknowledgments in its epoch".formatted(saved));
-                        // A later declaration of loss may already have discarded the copies.
-                        if (saved.epoch() >= savedBlobs.getDeclarationEpoch(digest)) {
-                            checkIntactCopies(digest, startNanos);
-                        }
+                        checkIntactCopies(digest, startNanos, saved.epoch());
                     }
                     callback.accept(result);
                 }));
@@ -126,17 +123,19 @@ public final class Client {
                     digests.stream()
                             .filter(digest -> evidence == Evidence.CONTENT
                                     && !checked.missing().contains(digest))
-                            .filter(digest -> startEpoch >= savedBlobs.getDeclarationEpoch(digest))
-                            .forEach(digest -> checkIntactCopies(digest, startNanos));
+                            .forEach(digest -> checkIntactCopies(digest, startNanos, startEpoch));
                 }
             });
         });
     }
 
-    private void checkIntactCopies(Digest digest, long startNanos) {
+    /** A declaration of loss after {@code epoch} excuses only the copies that it has discarded. */
+    private void checkIntactCopies(Digest digest, long startNanos, long epoch) {
+        boolean isDeclaredLater = epoch < savedBlobs.getDeclarationEpoch(digest);
         long copyCount = cluster.streamAllMachines()
                 .filter(machine -> machine.getDirectory().hadIntactCopySince(digest, startNanos)
-                        || knownHolders.hasReleasedSince(machine, digest, startNanos))
+                        || knownHolders.hasReleasedSince(machine, digest, startNanos)
+                        || (isDeclaredLater && knownHolders.hasDiscardedSince(machine, digest, startNanos)))
                 .count();
         Invariant.SAVED_ON_QUORUM.require(
                 copyCount >= ReplicaSet.WRITE_QUORUM,
@@ -167,7 +166,7 @@ public final class Client {
                         && node.health() == NodeHealth.UP
                         && node.state() != NodeState.RETIRED
                         && machine.hasRunThroughout(startNanos)
-                        && cluster.isUndisturbedSince(startNanos);
+                        && !cluster.readDisturbances.isPathDisturbedSince(endpoint, machine.getEndpoint(), startNanos);
                 Invariant.READABLE.require(
                         !isReachable
                                 || !knownHolders.isKnownHolder(machine, saved)

@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 
 /** Faults of disks. A method begins one and, if the fault lasts, returns the action that ends it. */
 final class DiskFaults {
+    static final int MAX_LATENCY_MILLIS = 10_000;
+
     private final Cluster cluster;
     private final Environment environment;
 
@@ -37,7 +39,7 @@ final class DiskFaults {
     }
 
     Runnable slowDisk(StorageMachine victim) {
-        victim.setDiskLatency(1, environment.pickElement(List.of(300, 3000, 10_000)));
+        victim.setDiskLatency(1, environment.pickElement(List.of(300, 3000, MAX_LATENCY_MILLIS)));
         return victim::resetDiskLatency;
     }
 

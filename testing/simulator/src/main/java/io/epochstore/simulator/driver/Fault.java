@@ -61,8 +61,8 @@ public enum Fault {
         };
     }
 
-    /** Whether the fault can keep a client from reading an intact copy on a running node. */
-    public boolean disturbsReads() {
+    /** Whether the fault can delay or fail requests to a running node. */
+    public boolean disturbsRequests() {
         return switch (this) {
             case PAUSE_NODE,
                     PAUSE_CLIENT,

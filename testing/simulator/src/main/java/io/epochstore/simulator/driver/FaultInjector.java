@@ -1,11 +1,15 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
+import io.epochstore.simulator.cluster.ReadDisturbances;
 import io.epochstore.simulator.cluster.StorageMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -39,12 +43,14 @@ public final class FaultInjector {
         environment.countPath("fault." + fault);
         environment.trace(
                 () -> "fault %s, victim=%s, durationMillis=%d".formatted(fault, victim, durationNanos / 1_000_000));
-        Runnable endDisturbance = fault.disturbsReads() ? cluster.beginDisturbance() : () -> {};
+        Runnable endDisturbance = fault.disturbsRequests() ? cluster.beginDisturbance() : () -> {};
+        Runnable endReadDisturbance = beginReadDisturbance(fault, victim);
         Runnable endAction = beginFault(fault, victim);
         ActiveFault active = new ActiveFault(fault, () -> {
             environment.trace(() -> "end of %s, victim=%s".formatted(fault, victim));
             endAction.run();
             endDisturbance.run();
+            endReadDisturbance.run();
         });
         activeFaults.add(active);
         environment.scheduler.schedule(durationNanos, () -> {
@@ -77,6 +83,30 @@ public final class FaultInjector {
         }
     }
 
+    /** Omits the faults that choose their own links or client, and record those. */
+    private Runnable beginReadDisturbance(Fault fault, StorageMachine victim) {
+        ReadDisturbances disturbances = cluster.readDisturbances;
+        BiPredicate<Endpoint, Endpoint> isVictim = (_, node) -> node.equals(victim.getEndpoint());
+        return switch (fault) {
+            case PAUSE_NODE, BLOCK_RPC_PORT, DROP_CLIENT_TRAFFIC, FAILED_READS, FAILED_OPENS ->
+                disturbances.beginDisturbance(isVictim, Duration.ZERO);
+            case SLOW_DISK -> disturbances.beginDisturbance(isVictim, Duration.ofMillis(DiskFaults.MAX_LATENCY_MILLIS));
+            case UNRELIABLE_NETWORK ->
+                disturbances.beginDisturbance((_, _) -> true, Duration.ofMillis(NetworkFaults.MAX_DELAY_MILLIS));
+            default -> () -> {};
+        };
+    }
+
+    private Runnable pauseClient(Client client) {
+        Runnable endDisturbance = cluster.readDisturbances.beginDisturbance(
+                (reader, _) -> reader.equals(client.getEndpoint()), Duration.ZERO);
+        Runnable resume = ProcessFaults.pauseLoop(client.getLoop());
+        return () -> {
+            resume.run();
+            endDisturbance.run();
+        };
+    }
+
     /** Returns the action that ends the fault. */
     private Runnable beginFault(Fault fault, StorageMachine victim) {
         return switch (fault) {
@@ -90,8 +120,7 @@ public final class FaultInjector {
             case START_RETIRED_NODE -> runOnce(processes::startRetiredNodes);
             case CHANGE_RELEASE -> processes.changeRelease(victim);
             case PAUSE_NODE -> beginIf(victim.isRunning(), () -> ProcessFaults.pauseLoop(victim.getLoop()));
-            case PAUSE_CLIENT ->
-                ProcessFaults.pauseLoop(environment.pickElement(clients).getLoop());
+            case PAUSE_CLIENT -> pauseClient(environment.pickElement(clients));
             case ISOLATE_NODE -> network.isolateMachine(victim);
             case ISOLATE_REPLICA_SET -> network.isolateWithClient(target.listCurrentMembers());
             case PARTITION -> network.partitionRandomly(false);

@@ -18,10 +18,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 
 /** Faults of the network. Each method begins one, and returns the action that ends it and no other. */
 final class NetworkFaults {
+    static final int MAX_DELAY_MILLIS = 8000;
+
     private final Cluster cluster;
     private final Environment environment;
     private final SimulatedNetwork network;
@@ -78,9 +81,8 @@ final class NetworkFaults {
                 .toList();
         boolean isOutboundCut = environment.drawChance(0.7);
         boolean isInboundCut = !isOutboundCut || environment.drawChance(0.6);
-        return network.blockLinks(
-                (source, target) -> (isOutboundCut && nodes.contains(source) && others.contains(target))
-                        || (isInboundCut && others.contains(source) && nodes.contains(target)));
+        return blockLinks((source, target) -> (isOutboundCut && nodes.contains(source) && others.contains(target))
+                || (isInboundCut && others.contains(source) && nodes.contains(target)));
     }
 
     Runnable dropProbeDatagrams() {
@@ -116,7 +118,7 @@ final class NetworkFaults {
                 .withLatency(Duration.ofNanos(50_000), Duration.ofNanos(environment.drawNanos(0.5, 50)))
                 .withLoss(random.nextDouble(0.2))
                 .withDuplication(random.nextDouble(0.3))
-                .withDelays(random.nextDouble(0.2), Duration.ofNanos(environment.drawNanos(10, 8000))));
+                .withDelays(random.nextDouble(0.2), Duration.ofNanos(environment.drawNanos(10, MAX_DELAY_MILLIS))));
         return () -> network.setConditions(NetworkConditions.RELIABLE);
     }
 
@@ -152,8 +154,18 @@ final class NetworkFaults {
         environment.trace(
                 () -> "first side: " + endpoints.stream().map(Endpoint::host).toList());
         Set<Endpoint> side = new HashSet<>(endpoints);
-        return network.blockLinks((source, target) ->
+        return blockLinks((source, target) ->
                 side.contains(source) ? !side.contains(target) : !isOneWay && side.contains(target));
+    }
+
+    private Runnable blockLinks(BiPredicate<Endpoint, Endpoint> rule) {
+        Runnable endDisturbance = cluster.readDisturbances.beginDisturbance(
+                (client, node) -> rule.test(client, node) || rule.test(node, client), Duration.ZERO);
+        Runnable restoreLinks = network.blockLinks(rule);
+        return () -> {
+            restoreLinks.run();
+            endDisturbance.run();
+        };
     }
 
     private Runnable trackUnreachable(StorageMachine machine, Runnable endAction) {
