@@ -1,13 +1,16 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.message.Response.Blob;
 import io.epochstore.core.message.Response.Blobs;
 import io.epochstore.core.message.SyncRequest.FetchBlobs;
 import io.epochstore.store.WriteResult;
 import io.epochstore.store.index.CopyState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Fetches small blobs from one source in one message, verifies them and stores those that arrived. */
@@ -41,7 +44,7 @@ final class BatchTransfer {
                 return;
             }
             route.sendRequest(new FetchBlobs(digests), response -> {
-                if (response instanceof Blobs(List<Blob> blobs)) {
+                if (response instanceof Blobs(List<Blob> blobs) && isAnswerTo(digests, blobs)) {
                     route.scheduler()
                             .refundBytes(byteCount
                                     - blobs.stream()
@@ -67,6 +70,13 @@ final class BatchTransfer {
     private boolean isNeeded(Digest digest) {
         CopyState state = route.context().store().getCopyState(digest);
         return route.isStorable(digest) && (state == CopyState.ABSENT || state == CopyState.DAMAGED);
+    }
+
+    private static boolean isAnswerTo(List<Digest> digests, List<Blob> blobs) {
+        Set<Digest> expectedDigests = new HashSet<>(digests);
+        return blobs.stream()
+                .allMatch(blob ->
+                        expectedDigests.remove(blob.digest()) && blob.payload().getLength() <= Limits.CHUNK_BYTES);
     }
 
     private static List<Blob> listCorrupt(List<Blob> blobs) {

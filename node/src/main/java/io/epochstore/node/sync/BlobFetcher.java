@@ -113,6 +113,9 @@ final class BlobFetcher {
         Set<Job> jobs = new LinkedHashSet<>();
         Job batch = null;
         for (LogPage.Entry entry : entries) {
+            if (!isValidEntry(partition, entry)) {
+                continue;
+            }
             Job job = jobsByDigest.get(entry.digest());
             if (job == null) {
                 boolean isLarge = entry.size() > Limits.CHUNK_BYTES;
@@ -137,6 +140,13 @@ final class BlobFetcher {
             }
         }
         countdown.decrement();
+    }
+
+    /** Whether a true log of {@code partition} could list {@code entry}, which is from a peer. */
+    boolean isValidEntry(int partition, LogPage.Entry entry) {
+        return context.view().getMap().getPartition(entry.digest()) == partition
+                && entry.size() >= 0
+                && entry.size() <= Limits.MAX_BLOB_BYTES;
     }
 
     /** The ping takes the lane of small messages, and so waits in the network's queues as a client's request does. */

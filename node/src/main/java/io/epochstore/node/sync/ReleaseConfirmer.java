@@ -1,6 +1,5 @@
 package io.epochstore.node.sync;
 
-import io.epochstore.core.Limits;
 import io.epochstore.core.LogPage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
@@ -76,12 +75,8 @@ final class ReleaseConfirmer {
     }
 
     private boolean isPageOfPartition(ConfirmHeld request) {
-        ClusterMap map = view.getMap();
         return request.entries().size() <= ConfirmHeld.MAX_ENTRIES
-                && request.entries().stream()
-                        .allMatch(entry -> map.getPartition(entry.digest()) == request.partition()
-                                && entry.size() >= 0
-                                && entry.size() <= Limits.MAX_BLOB_BYTES);
+                && request.entries().stream().allMatch(entry -> fetcher.isValidEntry(request.partition(), entry));
     }
 
     private boolean mayConfirm(ConfirmHeld request) {
