@@ -19,6 +19,7 @@ import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +103,7 @@ final class SyncProbe {
             }
             recordPulledLog(partition, self.id());
             boolean isTailOnly = isJoining(partition);
-            for (int peerId : map.getAssignment(partition).listAssignedNodeIds()) {
+            for (int peerId : listSourceIds(partition, isTailOnly)) {
                 LogPosition position =
                         isTailOnly ? LogPosition.START : context.store().getCursor(partition, peerId);
                 cursorsByPeerId
@@ -114,6 +115,20 @@ final class SyncProbe {
         cursorsByPeerId.forEach(this::sendPull);
         context.loop()
                 .schedule(pulledIdsByPartition.isEmpty() ? 0 : SyncPartitions.SYNC_TIMEOUT_NANOS, this::sendResponse);
+    }
+
+    /** The cover of a set with a declared loss includes the former holders (P5). */
+    private List<Integer> listSourceIds(int partition, boolean isTailOnly) {
+        Assignment assignment = map.getAssignment(partition);
+        List<Integer> nodeIds = new ArrayList<>(assignment.listAssignedNodeIds());
+        if (!isTailOnly
+                && !CoverRule.coversAllSets(
+                        map,
+                        assignment,
+                        id -> assignment.isAssignedTo(id) && !map.getNode(id).isGone())) {
+            nodeIds.addAll(assignment.formerHolderIds());
+        }
+        return nodeIds;
     }
 
     /** Whether this node has only the blobs since it joined, which a peer that has not restarted lists as the tail of its log. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.SyncPartitions;
@@ -56,6 +58,27 @@ class SyncProbeTest extends SyncTestBase {
         network.healPartitions();
         assertThat(syncPartition(3)).containsExactly(PARTITION);
         assertThat(digests).allMatch(digest -> holds(3, digest));
+    }
+
+    @Test
+    void memberConfirmsWithTheLogOfAFormerHolderAfterADeclaredLoss() {
+        List<Digest> digests = appendBlobs(1, 100, 3);
+        changeNode(3, node -> node.withState(NodeState.DRAINED, 0));
+        for (int nodeId : List.of(0, 1)) {
+            stopNode(nodeId);
+            changeNode(nodeId, node -> node.withHealth(NodeHealth.FAILED).withLoss(ledger.getEpoch() + 1, true));
+        }
+        publish(new Assignment(
+                ReplicaSet.create(List.of(0, 1, 2), firstEpoch, 0),
+                List.of(),
+                listSynced(2),
+                List.of(),
+                firstEpoch,
+                List.of(),
+                List.of(3)));
+
+        assertThat(syncPartition(2)).containsExactly(PARTITION);
+        assertThat(digests).allMatch(digest -> holds(2, digest));
     }
 
     private List<Integer> syncPartition(int nodeId) {
