@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,12 +114,13 @@ final class CallDispatcher extends HandlerRegistry {
     private void sweepCalls() {
         isSweepScheduled = false;
         scheduleSweep();
-        Duration timeout = config.budget().isOvercommitted() && config.timeout().compareTo(GrpcLimits.SHORT_TIMEOUT) > 0
-                ? GrpcLimits.SHORT_TIMEOUT
-                : config.timeout();
+        Duration shortTimeout = Collections.min(List.of(config.timeout(), GrpcLimits.SHORT_TIMEOUT));
+        boolean isOvercommitted = config.budget().isOvercommitted();
         Map.copyOf(openCalls).forEach((call, addresses) -> {
             Channel channel = connections.get(addresses);
-            if (call.checkTimeout(timeout) && channel != null) {
+            boolean blocksOthers =
+                    isOvercommitted || (config.budget().hasBulkWaiters() && call.holdsBulkMemoryForInput());
+            if (call.checkTimeout(blocksOthers ? shortTimeout : config.timeout()) && channel != null) {
                 // Past the HTTP/2 handler, which would wait for the calls to end.
                 channel.pipeline().firstContext().close();
             }

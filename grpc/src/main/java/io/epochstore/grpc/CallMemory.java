@@ -83,6 +83,10 @@ final class CallMemory {
         return selectWorkAccount(byteCount).tryReserve(byteCount);
     }
 
+    boolean holdsBulkMemory() {
+        return workAccount.getUsedBytes() > Limits.MAX_INLINE_BYTES;
+    }
+
     void releaseWork(long byteCount) {
         workAccount.release(byteCount);
     }

@@ -224,6 +224,11 @@ public final class GrpcCall<R> {
         return false;
     }
 
+    /** Whether the call holds memory of large transfers, such as a zstd window, while it waits for its client's input. */
+    boolean holdsBulkMemoryForInput() {
+        return isAwaitingInput && !isEnded && writableCallback == null && memory.holdsBulkMemory();
+    }
+
     /** See {@link FrameSplitter.DataListener}. */
     void recordInput(int byteCount, int memoryBytes) {
         bytesSinceProgress += byteCount;

@@ -11,6 +11,8 @@ import io.epochstore.net.ServerSockets;
 import io.epochstore.net.security.Role;
 import io.epochstore.reapi.proto.ReadRequest;
 import io.epochstore.reapi.proto.ReadResponse;
+import io.epochstore.reapi.proto.WriteRequest;
+import io.epochstore.reapi.proto.WriteResponse;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Grpc;
@@ -57,6 +59,7 @@ class GrpcServerTest {
 
     private static final int BUDGET_BYTES = 16 << 20;
     private static final int RESPONSE_BYTES = 3 << 20;
+    private static final int WINDOW_BYTES = 1 << 20;
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 
     private final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
@@ -118,6 +121,20 @@ class GrpcServerTest {
                 Stream.generate(() -> startRead()).limit(20).toList();
 
         assertThat(statuses).extracting(CompletableFuture::join).allMatch(Status::isOk);
+    }
+
+    @Test
+    void endsIdleUploadsWhoseMemoryAnotherCallAwaits() {
+        startServer(LONG_TIMEOUT);
+        long uploadCount = 8;
+        for (long index = 0; index < uploadCount; index++) {
+            ClientCall<WriteRequest, WriteResponse> upload = channel.newCall(CacheMethods.WRITE, CallOptions.DEFAULT);
+            var _ = startCall(upload);
+            upload.sendMessage(WriteRequest.getDefaultInstance());
+        }
+        waitUntil(() -> budget.getUsedBytes() >= uploadCount * WINDOW_BYTES);
+
+        assertThat(startRead().join()).matches(Status::isOk);
     }
 
     @Test
@@ -226,8 +243,10 @@ class GrpcServerTest {
         server = new GrpcServer(
                 new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}), () -> {
                     routeLoadCount.incrementAndGet();
-                    return List.of(GrpcRoute.createForSingleRequest(
-                            CacheMethods.READ, Role.READ, (_, call) -> sendLargeResponse(call)));
+                    return List.of(
+                            GrpcRoute.createForSingleRequest(
+                                    CacheMethods.READ, Role.READ, (_, call) -> sendLargeResponse(call)),
+                            new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, GrpcServerTest::createUploadListener));
                 });
         Channel listener = ServerSockets.bindChannel(
                 ServerSockets.createBootstrap(
@@ -241,6 +260,21 @@ class GrpcServerTest {
                         address.getHostString(), address.getPort(), InsecureChannelCredentials.create())
                 .disableRetry()
                 .build();
+    }
+
+    /** Holds memory while it waits for a second message, as the decoder of a compressed upload does. */
+    private static RequestListener<WriteRequest> createUploadListener(GrpcCall<WriteResponse> call) {
+        return new RequestListener<>() {
+            @Override
+            public void handleMessage(WriteRequest message) {
+                call.reserveMemory(WINDOW_BYTES, call::requestMessage);
+            }
+
+            @Override
+            public void handleEndOfInput() {
+                call.sendResponse(WriteResponse.getDefaultInstance());
+            }
+        };
     }
 
     private void sendLargeResponse(GrpcCall<ReadResponse> call) {
@@ -261,7 +295,7 @@ class GrpcServerTest {
         return status;
     }
 
-    private static CompletableFuture<Status> startCall(ClientCall<ReadRequest, ReadResponse> call) {
+    private static <R> CompletableFuture<Status> startCall(ClientCall<?, R> call) {
         var status = new CompletableFuture<Status>();
         call.start(
                 new ClientCall.Listener<>() {

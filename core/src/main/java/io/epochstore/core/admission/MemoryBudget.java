@@ -35,6 +35,10 @@ public final class MemoryBudget {
         return interactivePool.hasWaiters() || bulkPool.hasWaiters() || slowPool.hasWaiters();
     }
 
+    public boolean hasBulkWaiters() {
+        return bulkPool.hasWaiters();
+    }
+
     /** Whether stalled clients should be disconnected: slow ones hold more than their part, or small requests are at risk. */
     public boolean isOvercommitted() {
         return getFreeBytes(Priority.INTERACTIVE) < capacityBytes / 8
