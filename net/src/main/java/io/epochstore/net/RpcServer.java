@@ -1,6 +1,8 @@
 package io.epochstore.net;
 
 import io.epochstore.core.admission.ServerAdmission;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.net.security.Credentials;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,9 @@ public final class RpcServer implements AutoCloseable {
     private static final long UNPARSED_LIMIT_BYTES = 128 << 20;
 
     private static final int MAX_CONNECTION_COUNT = 50_000;
+    /** A quarter of the polls that a ledger member holds, so that clients leave the others to the storage nodes. */
+    static final int MAX_CLIENT_POLL_COUNT = 4096;
+
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -52,6 +58,7 @@ public final class RpcServer implements AutoCloseable {
     private boolean isClosed;
 
     private long nextRefusalLogNanos;
+    private int clientPollCount;
 
     private RpcServer(NettyEventLoop loop, ServerConfig config, RequestHandler handler) {
         this.loop = loop;
@@ -117,6 +124,19 @@ public final class RpcServer implements AutoCloseable {
                     address,
                     failure.message().replaceAll("\\P{Print}", "?"));
         }
+    }
+
+    /** Handles a client's long poll, which beyond {@link #MAX_CLIENT_POLL_COUNT} is answered at once. */
+    void handleClientPoll(Request.GetMap poll, Consumer<Response> responder) {
+        if (clientPollCount == MAX_CLIENT_POLL_COUNT) {
+            handler.handleRequest(new Request.GetMap(poll.afterEpoch(), 0), responder);
+            return;
+        }
+        clientPollCount++;
+        handler.handleRequest(poll, response -> {
+            clientPollCount--;
+            responder.accept(response);
+        });
     }
 
     void addConnection(ServerConnection connection) {

@@ -220,10 +220,13 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     @Override
     public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
         config.senderListener().accept(caller == null ? null : caller.findMachine(), request);
-        handler.handleRequest(
-                request,
-                deadlineNanos,
-                config.observer().observeRequest(client, request, admission.getSendNanos(), responder));
+        Consumer<Response> observedResponder =
+                config.observer().observeRequest(client, request, admission.getSendNanos(), responder);
+        if (client != null && request instanceof Request.GetMap poll && poll.waitMillis() > 0) {
+            server.handleClientPoll(poll, observedResponder);
+        } else {
+            handler.handleRequest(request, deadlineNanos, observedResponder);
+        }
     }
 
     @Override

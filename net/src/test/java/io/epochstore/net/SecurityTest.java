@@ -31,6 +31,7 @@ import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
 import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.CredentialFile;
 import io.epochstore.net.security.Credentials;
@@ -49,7 +50,9 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +129,33 @@ class SecurityTest {
         assertFailure(
                 callWithToken("operator", new SyncRequest.FetchBlobs(List.of())), ErrorCode.UNAUTHORIZED, "role=peer");
         assertThat(callServer(credentials.getPeerCredentials(), PEER_REQUEST)).isEqualTo(Response.DONE);
+    }
+
+    @Test
+    void tokenCannotTakeAllLongPolls() throws IOException {
+        var poll = new Request.GetMap(1, 60_000);
+        var heldCount = new AtomicInteger();
+        server = fixture.startServer(createConfig(CLUSTER_ID, 0, credentials), (request, responder) -> {
+            if (request.equals(poll)) {
+                heldCount.incrementAndGet();
+            } else {
+                responder.accept(Response.DONE);
+            }
+        });
+        Transport reader =
+                new NettyTransport(fixture.clientLoop, CLUSTER_ID, ClientCredentials.load(getCaFile(), "reader"));
+        Transport node =
+                new NettyTransport(fixture.clientLoop, CLUSTER_ID, credentials.getPeerCredentials()).markAsServer();
+        Consumer<Transport> sendPoll = transport -> fixture.clientLoop.execute(
+                () -> transport.sendRequest(server, Lane.CONTROL, poll, TimeUnit.MINUTES.toNanos(1), _ -> {}));
+        for (int index = 0; index < RpcServer.MAX_CLIENT_POLL_COUNT; index++) {
+            sendPoll.accept(reader);
+        }
+        waitUntil(() -> heldCount.get() == RpcServer.MAX_CLIENT_POLL_COUNT);
+
+        assertThat(callWithToken("reader", poll)).isEqualTo(Response.DONE);
+        sendPoll.accept(node);
+        waitUntil(() -> heldCount.get() > RpcServer.MAX_CLIENT_POLL_COUNT);
     }
 
     @Test
