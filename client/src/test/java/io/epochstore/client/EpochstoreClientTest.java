@@ -339,8 +339,11 @@ class EpochstoreClientTest {
                 .build()) {
             Digest digest = failingClient.put(new byte[] {1}).digest();
             servers.getFirst().close();
-            serverLoop.execute(
-                    () -> replicas.forEach(replica -> replica.override = EpochstoreClientTest::refuseInlineRead));
+            CompletableFuture.runAsync(
+                            () -> replicas.forEach(
+                                    replica -> replica.override = EpochstoreClientTest::refuseInlineRead),
+                            serverLoop)
+                    .join();
             CompletableFuture<byte[]> pending = failingClient.getAsync(digest);
 
             failingClient.listLoops().getFirst().eventLoop().execute(() -> {
