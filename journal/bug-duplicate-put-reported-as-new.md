@@ -11,4 +11,6 @@ after a longer wait [sync could have spread the write's own copy](already-saved.
 
 **Cost.** Only such a write is delayed, by at most 100 ms.
 
+**Left.** A duplicate that takes longer is still reported as new. On saturated CPUs 12 of the 100 PUTs were, and otherwise none in two runs.
+
 **Tests.** `WriteTest.thirdMemberDecidesWhetherTheBlobWasSavedIfItAnswersSoon`, and `bin/reproduce duplicate-put-reported-as-new`. The forwarder's part has no test of its own.

@@ -14,11 +14,13 @@ node only when it is overdue by that mean, and within a budget that follows the 
 
 | Client | Failed GETs from 10 to 20 s after the surge | 20 to 30 s | 30 to 40 s |
 |---|---|---|---|
-| Before | 844 | about 870 | about 870 |
+| Before | 844 | 1,738 in both windows | |
 | Timeouts from the last progress; a duplicate only after 3 times the mean, or 1 s of silence | 418 | 310 | 239 |
 | The budget, and the later search for a relay | 318 | 140 | 6 |
 | Unanswered duplicates count as congestion | 190 | 19 | 0 |
 | **A silent connection keeps the requests that time out soon** | 177 | 7 | 0 |
+
+With 24 nodes, 100 clients and 100 Mbit/s, 146 of 2,111 GETs failed from 10 to 20 s, and none later.
 
 The wrong guess was that an adaptive delay would do without a budget. Under such loss a third of the connections are in TCP's backoff for seconds, while the others answer promptly.
 A first version also made reads fail whose only responsive replica was suspected. So a read in the second half of its timeout ignores the budget unless answers are slow.
