@@ -68,7 +68,7 @@ class FullNodeTest {
 
         assertThat(ALL_NAMES).allMatch(name -> countPartitions(name) < 90);
         assertThat(fixture.isSettled()).isTrue();
-        assertThat(fixture.copyCount).isLessThan(256 * 11 / 10);
+        assertThat(fixture.copyCount).isBetween(240, 270);
     }
 
     private long countPartitions(String name) {
