@@ -1,0 +1,9 @@
+# `GatewayOverloadTest.savesEveryUploadOfBurst` failed on a busy machine
+
+Seen in a CI run of an independent model-run test of the store, and twice in two runs on 3 CPUs.
+
+**Cause.** The failure is the client's `HttpConnectTimeoutException`. The test used the HTTP client of the tools, whose 2 s for connecting include the TLS
+handshake. It starts 200 at once, which share the CPUs with the first uploads. `HandshakeThrottle` is not the cause: the test also
+failed alone, with fewer handshakes than the throttle's burst.
+
+**Fix.** The test has a client without a connect timeout. The request's 3 minutes and the server's 10 s for a handshake still apply.
