@@ -9,7 +9,9 @@
 **Fix.** Where the map proves fewer than 2 copies, the leader sends `SyncPartitions`, and a member counts only once it has fetched the
 writes that it missed. A provisional acceptance was not built, since it takes effect before it is refused.
 
-**Cost.** A sync round for each maintenance, and 4 s before such a refusal. It needs `upgrade commit 3`.
+**Cost.** A sync round for each maintenance, and 4 s before such a refusal. The first fix needed `upgrade commit 3`, and an independent model-run test
+showed the bug before that. Now the leader also asks at version 2, and leaves the nodes that have not synced out of the evidence. While a
+responding node still runs 0.2.0, which cannot be asked, all are taken to be up to date; refusing instead would stop a rolling upgrade.
 
 **Test.** `LiveCopyTest.maintenanceNeedsPeersThatSyncAfterTheRequest`, `SyncProbeTest`, and `SeededDefect.ADMISSION_WITHOUT_SYNC`, which
 random seeds find. `bin/reproduce maintenance-of-only-holder-accepted` shows it on real processes.

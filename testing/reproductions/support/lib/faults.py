@@ -314,13 +314,13 @@ class FaultCluster(Cluster):
 
 @contextlib.contextmanager
 def start_fault_cluster(
-    node_count: int, rack_count: int = 3, partition_count: int = 16, **settings: str
+    node_count: int, rack_count: int = 3, partition_count: int = 16, launcher: Path = LAUNCHER, **settings: str
 ) -> Iterator[FaultCluster]:
     require_launcher()
     enter_network_namespace()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     directory = Path(tempfile.mkdtemp(prefix="promise-"))
-    cluster = FaultCluster(directory / "cluster", LAUNCHER)
+    cluster = FaultCluster(directory / "cluster", launcher)
     try:
         cluster.run_command(
             "start",

@@ -43,6 +43,8 @@ final class AdmissionProbe {
     /** After this time no further node is asked to sync, although the map may keep changing. */
     private static final long SYNC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int FIRST_VERSION_WITH_SYNC = 3;
+
     /** The command for the evidence so far, and the partitions for which that lacks only a sync. */
     private record Evaluation(Command command, boolean isAdmitted, List<Integer> partitionsToSync) {}
 
@@ -156,7 +158,8 @@ final class AdmissionProbe {
         AdmissionEvidence evidence = createEvidence();
         long timeMillis = loop.readWallClockMillis();
         if (!request.type().isRemoval()) {
-            callback.accept(new Command.SubmitOperation(timeMillis, request, evidence));
+            callback.accept(new Command.SubmitOperation(
+                    timeMillis, request, state.map().hasVersion3Rules() ? evidence : evidence.withSync(null)));
             return;
         }
         loop.offload(() -> evaluateRemoval(state, evidence, timeMillis), evaluation -> {
@@ -215,11 +218,21 @@ final class AdmissionProbe {
         }
     }
 
+    /** A node of an older release knows no {@link SyncRequest.SyncPartitions}, so all are then taken to be up to date. */
+    private boolean canRespondersSync() {
+        LedgerState state = ledger.getState();
+        return state.map().hasVersion3Rules()
+                || responders.keySet().stream()
+                        .map(state::getNodeRecord)
+                        .allMatch(record ->
+                                record.version() != null && record.version().maxVersion() >= FIRST_VERSION_WITH_SYNC);
+    }
+
     private AdmissionEvidence createEvidence() {
         AdmissionEvidence evidence = heartbeats.observeCluster().createEvidence(ledger.getState(), request, responders);
         NavigableMap<Integer, List<Integer>> syncedPartitions = new TreeMap<>();
         syncedPartitionsByNodeId.forEach((nodeId, partitions) -> syncedPartitions.put(nodeId, List.copyOf(partitions)));
-        return ledger.getMap().hasVersion3Rules()
+        return canRespondersSync()
                 ? evidence.withSync(
                         new AdmissionEvidence.SyncResult(ledger.getMap().epoch(), syncedPartitions))
                 : evidence;

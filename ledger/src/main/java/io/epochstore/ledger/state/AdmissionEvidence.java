@@ -51,7 +51,7 @@ public record AdmissionEvidence(
         return responders.getOrDefault(node.id(), 0L) == node.incarnation();
     }
 
-    public AdmissionEvidence withSync(SyncResult newSync) {
+    public AdmissionEvidence withSync(@Nullable SyncResult newSync) {
         return new AdmissionEvidence(responders, spaceByNodeId, unavailableDigests, deficientPartitions, newSync);
     }
 

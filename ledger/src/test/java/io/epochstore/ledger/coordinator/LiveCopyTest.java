@@ -97,9 +97,10 @@ class LiveCopyTest {
                 .contains(0);
     }
 
-    @Test
-    void maintenanceNeedsPeersThatSyncAfterTheRequest() {
-        fixture = new CoordinatorFixture(3, 3);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void maintenanceNeedsPeersThatSyncAfterTheRequest(int clusterVersion) {
+        fixture = new CoordinatorFixture(3, 3, clusterVersion);
         fixture.nodes.get("node-3").canFetchMissedWrites = false;
 
         assertThat(submitOperation(MAINTENANCE, "node-1").blockers())
