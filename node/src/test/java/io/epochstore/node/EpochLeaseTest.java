@@ -44,6 +44,20 @@ class EpochLeaseTest extends NodeTestBase {
     }
 
     @Test
+    void losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows() {
+        scheduler.runFor(LEASE_DURATION);
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        assertLease(true);
+
+        loops.getFirst().shiftWallClock(LEASE_DURATION.toMillis());
+        assertLease(false);
+
+        ScriptedLedger.MEMBERS.forEach(network::reconnect);
+        scheduler.runFor(LEASE_DURATION);
+        assertLease(true);
+    }
+
+    @Test
     void hasNoLeaseWhileItLacksTheLedgersEpoch() {
         failNodeWithoutItsKnowledge(0);
         scheduler.runFor(LEASE_DURATION);

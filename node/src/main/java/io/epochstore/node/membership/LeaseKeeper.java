@@ -14,7 +14,7 @@ public final class LeaseKeeper {
     /** Longer than an election and the reconnections after it, whatever {@code down_timeout} is. */
     private static final long MIN_STATE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Renewal(long startNanos, long epoch) {}
+    private record Renewal(long startNanos, long startWallMillis, long epoch) {}
 
     private final NodeContext context;
     private final MajorityCheck majorityCheck;
@@ -23,6 +23,7 @@ public final class LeaseKeeper {
     private final Deque<Renewal> pendingRenewals = new ArrayDeque<>();
 
     private long leaseStartNanos;
+    private long leaseStartWallMillis;
     private long lastReadNanos;
     private long writeLeaseNanos;
     private boolean hadLease;
@@ -67,8 +68,7 @@ public final class LeaseKeeper {
     }
 
     public boolean hasLease() {
-        return context.view().isRegistered()
-                && context.loop().readNanos() - leaseStartNanos < EpochLease.DURATION_NANOS;
+        return context.view().isRegistered() && getLeaseAgeNanos() < EpochLease.DURATION_NANOS;
     }
 
     /** Whether the ledger's majority has answered a renewal that began at {@code timeNanos} or later. */
@@ -88,17 +88,25 @@ public final class LeaseKeeper {
         if (nowNanos - lastReadNanos > writeLeaseNanos / 2) {
             renewLease();
         }
-        return nowNanos - leaseStartNanos < writeLeaseNanos;
+        return getLeaseAgeNanos() < writeLeaseNanos;
+    }
+
+    /** The monotonic clock stops while the machine is suspended, and the wall clock may be set back. */
+    private long getLeaseAgeNanos() {
+        return Math.max(
+                context.loop().readNanos() - leaseStartNanos,
+                TimeUnit.MILLISECONDS.toNanos(context.loop().readWallClockMillis() - leaseStartWallMillis));
     }
 
     private void renewLease() {
         long startNanos = context.loop().readNanos();
+        long startWallMillis = context.loop().readWallClockMillis();
         lastReadNanos = startNanos;
         pendingRenewals.removeIf(renewal -> startNanos - renewal.startNanos >= EpochLease.DURATION_NANOS);
         majorityCheck.readEpochInBackground(epoch -> {
             if (epoch > 0) {
                 context.view().recordFreshEpoch(epoch);
-                pendingRenewals.addLast(new Renewal(startNanos, epoch));
+                pendingRenewals.addLast(new Renewal(startNanos, startWallMillis, epoch));
                 applyRenewals();
             }
         });
@@ -107,7 +115,9 @@ public final class LeaseKeeper {
     private void applyRenewals() {
         long mapEpoch = context.view().getMapEpoch();
         while (!pendingRenewals.isEmpty() && pendingRenewals.getFirst().epoch <= mapEpoch) {
-            leaseStartNanos = pendingRenewals.removeFirst().startNanos;
+            Renewal renewal = pendingRenewals.removeFirst();
+            leaseStartNanos = renewal.startNanos;
+            leaseStartWallMillis = renewal.startWallMillis;
         }
     }
 }

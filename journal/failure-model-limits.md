@@ -1,0 +1,40 @@
+# Which limits of the failure model can be removed
+
+`docs/guarantees.md` names three faults that can still give a wrong answer. Each was checked against the code. The arguments compare two
+histories that leave every reachable process in the same state: no rule can answer them differently.
+
+## Two faulty copies of a blob
+
+A and B acknowledge a blob that C has missed, and both return with older disks before C has pulled it. The ledger takes no part in a write, so
+nothing records the blob. That state equals a restart of A and B without the write, which must end in "not found" without an operator.
+**No fix can remove this** while two acknowledgments save a blob. With three, one silent node would stop writes, and three old disks would remain.
+
+If A is empty or dead and B is old, the state equals a replaced disk together with a plain restart of B. Refusing that would need a
+`declare_loss` for a single fault. Two *detectable* faults (empty disks, missing records, damage) already give `UNAVAILABLE`.
+
+## Two old ledger disks
+
+This was worse than necessary: a confirmed change was [lost, and that is fixed](bug-two-old-ledger-disks-lose-change.md). Two old members of
+three are a bare majority, so they wait for a read quorum of the nodes, and find every mark and stored epoch there. A node stores a new map
+within about a second for each 2,048 partitions.
+
+What remains is a decision of all members that no answering node has stored: one made while the nodes were away, or one of the ledger's own
+just before a power loss. With the third member silent, that equals a restart of two intact members. **No fix can remove this**, unless a
+ledger with all of its members decides nothing without storage nodes, or a majority never restarts without the rest. The first could not mark
+nodes `DOWN` or start a new cluster; the second would need an operator whenever one machine dies in a power loss.
+
+With 5 members, 4 that answer are admitted without a read quorum. Two old disks among them can thus also hide the decision of a bare
+majority, if all nodes with its mark are silent.
+
+## Slow clocks with a duplicate or declared node
+
+Three cut-off members answer "absent" under leases that have expired by everyone else's clock.
+
+- **A suspended machine** stops its monotonic clock, but the kernel advances the wall clock when it resumes. A lease now also ends after 2 s
+  of the wall clock (`EpochLeaseTest.losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows`). A step of that clock only costs a read of the
+  ledger for each miss, until the next renewal.
+- **If both clocks are slow or stopped** on all three machines, no lease is safe: their state equals that of an earlier moment.
+
+Only giving up the lease removes the second case: every miss would then need a linearizable read of the ledger. That is possible, and was
+**not built**. It adds a round trip and a majority probe to each miss, which build caches have in most lookups, to guard against three
+simultaneous faults: three frozen machines, a partition that has a client on their side, and a duplicate or falsely declared node.
