@@ -1,6 +1,6 @@
 # Status counted a joining member for new writes that it had missed
 
-Found by reading the code, and shown in the simulator. It was not run on real processes.
+Found by reading the code. An independent model-run test of the store then showed it on real processes.
 
 **Symptom.** During a slow drain, the new member missed 8 writes. They kept 2 copies until its backfill ended, and status reported 3.
 
@@ -13,4 +13,4 @@ if that takes 15 s. Status believes that lag. Not counting such a member was rej
 **Cost.** Under load, a partition that waits for its backfill causes the pulls of a settled one. A backfill whose fetches fail shows as 2 copies.
 A peer that restarts forgets where the tail began, so writes that were missed before then still wait for the backfill, unless the other peer lists them.
 
-**Test.** `BackfillTest.joiningMemberFetchesOrReportsTheWritesThatItMisses`.
+**Test.** `BackfillTest.joiningMemberFetchesOrReportsTheWritesThatItMisses`, and `bin/reproduce joining-node-counts-for-missed-writes`.

@@ -20,7 +20,9 @@ import io.epochstore.core.settings.Unit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -153,9 +155,13 @@ public final class NodeCommand {
         }
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
             List<NodeStatus> nodes = options.selection.hasGroups() ? client.requireFreshNodes() : List.of();
-            List<String> names = type == OperationType.RESUME
+            List<String> applicableNames = type == OperationType.RESUME
                     ? ResumeSelection.selectNames(client, options.selection, nodes, options.isMaintenanceOnly)
                     : options.selection.resolveNames(nodes, node -> isApplicable(type, node));
+            List<String> names = Stream.concat(
+                            applicableNames.stream(), listFillingNames(client, type, options.selection, nodes).stream())
+                    .distinct()
+                    .toList();
             boolean isGroupStop = type == OperationType.MAINTENANCE && options.selection.hasGroups();
             if (names.isEmpty() && digests.isEmpty()) {
                 if (isGroupStop && (options.isDryRun || options.isDetached)) {
@@ -197,6 +203,19 @@ public final class NodeCommand {
             }
             output.printResponse(response, OperationText::formatSummary);
         }
+    }
+
+    /** An add or resume makes its nodes {@code ACTIVE} at once. A repeat for their rack or host must still wait for them. */
+    private static List<String> listFillingNames(
+            AdminClient client, OperationType type, NodeSelection selection, List<NodeStatus> nodes) {
+        if (!selection.hasGroups() || (type != OperationType.ADD && type != OperationType.RESUME)) {
+            return List.of();
+        }
+        Set<String> names = client.requireFreshOperations().stream()
+                .filter(operation -> operation.type() == type && !operation.isFinished())
+                .flatMap(operation -> operation.nodes().stream())
+                .collect(Collectors.toSet());
+        return selection.resolveNames(nodes, node -> node.state() == NodeState.ACTIVE && names.contains(node.name()));
     }
 
     /**

@@ -137,6 +137,10 @@ final class RollingPatch {
         if (!invalidNames.isEmpty()) {
             throw new CommandException(ExitCode.ERROR, "nodes %s are unknown or not ACTIVE".formatted(invalidNames));
         }
+        if (names.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.ERROR, "no selected node is ACTIVE; `epochstore node resume` those in maintenance first");
+        }
         return PatchTarget.groupNodes(nodes, names, isPerNode);
     }
 

@@ -49,6 +49,26 @@ class HostCommandsTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "resume"})
+    void repeatForAHostIncludesTheNodesOfTheUnfinishedOperation(String type) {
+        api.operations.add(type + " node-1");
+        assertThat(api.runNodeCommand(type, "--host=host-1")).isZero();
+        assertThat(api.operations).hasSize(1);
+
+        api.listedState = "blocked";
+        api.runNodeCommand(type, "--host=host-1");
+
+        assertThat(api.operations).containsExactly(type + " node-1", type + " node-1");
+    }
+
+    @Test
+    void patchOfAHostThatWasLeftInMaintenanceFails() {
+        api.setState("node-1", "MAINTENANCE");
+
+        assertThat(runPatch("--host=host-1")).isEqualTo(1);
+    }
+
     @Test
     void staleNodeListSelectsNoNodes() {
         api.isStale = true;

@@ -28,6 +28,9 @@ final class ScriptedAdminApi implements AutoCloseable {
     /** Runs after each operation with its text, and before each read with its path. */
     volatile Consumer<String> eventListener = _ -> {};
 
+    /** The state of every operation in the list of operations. */
+    volatile String listedState = "done";
+
     volatile boolean isStale;
     volatile String firstMemberRole = "leader";
     volatile String secondMemberRole = "follower";
@@ -86,11 +89,11 @@ final class ScriptedAdminApi implements AutoCloseable {
                     case "/v1/nodes" -> Map.of("stale", isStale, "nodes", nodesByName.values());
                     case "/v1/operations" ->
                         request.has("type")
-                                ? describeOperation("add")
+                                ? describeOperation("add", "done")
                                 : Map.of(
                                         "operations",
                                         operations.reversed().stream()
-                                                .map(ScriptedAdminApi::describeOperation)
+                                                .map(operation -> describeOperation(operation, listedState))
                                                 .toList());
                     case "/v1/ledger/members" ->
                         Map.of(
@@ -112,7 +115,7 @@ final class ScriptedAdminApi implements AutoCloseable {
                                                 SECOND_MEMBER_BOOT_ID,
                                                 "role",
                                                 secondMemberRole)));
-                    default -> describeOperation("add");
+                    default -> describeOperation("add", "done");
                 });
         try (exchange) {
             exchange.sendResponseHeaders(200, body.length);
@@ -120,7 +123,7 @@ final class ScriptedAdminApi implements AutoCloseable {
         }
     }
 
-    private static Map<String, Object> describeOperation(String operation) {
+    private static Map<String, Object> describeOperation(String operation, String state) {
         List<String> words = List.of(operation.split(" "));
         return Map.of(
                 "id",
@@ -128,7 +131,7 @@ final class ScriptedAdminApi implements AutoCloseable {
                 "type",
                 words.getFirst(),
                 "state",
-                "done",
+                state,
                 "nodes",
                 words.subList(1, words.size()),
                 "blockers",
