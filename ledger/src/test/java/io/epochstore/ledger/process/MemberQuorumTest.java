@@ -100,6 +100,8 @@ class MemberQuorumTest {
             ledger.saveDisk(2);
             ledger.startMembers(1, 2, 3);
             ledger.waitUntilReady(1, 2, 3);
+            // The first two members may have decided before the third was admitted.
+            nodes.forEach(StubNode::eraseMark);
             ledger.setScrubRate(1, 1);
             ledger.stopMembers(1, 2, 3);
             nodes.forEach(node -> node.setAnsweredEpochOffset(-1));

@@ -76,6 +76,10 @@ final class StubNode implements AutoCloseable {
         mark = mark.merge(newMark);
     }
 
+    void eraseMark() {
+        mark = HighWaterMark.NONE;
+    }
+
     /** Restarts with the same data directory on another port. */
     void moveToNewPort() {
         server.close();
