@@ -181,7 +181,10 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
                 ? ResumableWrite.startWrite(loop, service, registry, resource)
                 : registry.findWrite(resource);
         if (write == null) {
-            throw ResumableWrite.createOffsetMismatch(contentOffset, 0).asRuntimeException();
+            // A write leaves the registry once its blob is known to be saved, also between two calls.
+            Status mismatch = ResumableWrite.createOffsetMismatch(contentOffset, 0);
+            resource.blob().checkSaved(service, isSaved -> handleStatus(isSaved ? Status.OK : mismatch));
+            return;
         }
         write.attachWriter(this, contentOffset);
         forwardData(data);

@@ -221,6 +221,17 @@ class CacheServicesTest {
                 .isEqualTo(-1);
     }
 
+    @Test
+    void resumedWriteOfASavedBlobSucceeds() {
+        ByteString content = createContent(1000);
+        client.saveBlob(content);
+
+        assertThat(client.writeData(createWriteName(computeDigest(content)), 1, content.substring(1), true)
+                        .awaitResponses())
+                .singleElement()
+                .satisfies(response -> assertThat(response.getCommittedSize()).isEqualTo(content.size()));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {100, 5_000_000})
     void storesNothingOfInvalidWrite(int size) {
