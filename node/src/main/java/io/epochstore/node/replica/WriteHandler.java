@@ -197,19 +197,21 @@ public final class WriteHandler {
                     "node=%s is not a live replica of digest=%s at epoch=%d"
                             .formatted(view.getSelf().name(), digest, epoch));
         }
-        if (areOtherReplicasFull(digest) && context.store().getCopyState(digest) == CopyState.ABSENT) {
+        if (isOnlyReplicaWithSpace(digest) && context.store().getCopyState(digest) == CopyState.ABSENT) {
             // The write would not be saved, and yet they would have to fetch it before they count as copies.
             return view.createFailure(ErrorCode.NO_SPACE, "the disks of both other replicas are full");
         }
         return null;
     }
 
-    private boolean areOtherReplicasFull(Digest digest) {
+    /** False if this node is full too: all three may only have refused a large blob, and have space for smaller ones. */
+    private boolean isOnlyReplicaWithSpace(Digest digest) {
         ClusterMap map = context.view().getMap();
         ReplicaSet members = map.getAssignment(map.getPartition(digest)).current();
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             int nodeId = members.getNodeId(index);
-            if (nodeId != context.view().getSelf().id() && !map.getNode(nodeId).isFull()) {
+            if (map.getNode(nodeId).isFull()
+                    == (nodeId == context.view().getSelf().id())) {
                 return false;
             }
         }

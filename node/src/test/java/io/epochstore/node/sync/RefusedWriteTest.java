@@ -58,6 +58,14 @@ class RefusedWriteTest extends SyncTestBase {
         assertThat(call(0, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
     }
 
+    /** The refusal of one large blob makes all three full, although smaller blobs fit. */
+    @Test
+    void fullReplicaStoresABlobThatFits() {
+        List.of(0, 1, 2).forEach(nodeId -> changeNode(nodeId, node -> node.withFull(true)));
+
+        assertThat(call(0, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+    }
+
     private void fillNodes1And2() {
         saveBlob();
         disks.subList(1, 3).forEach(disk -> disk.setCapacityBytes(disk.getAllocatedBytes() + RESERVE_BYTES));
