@@ -109,6 +109,7 @@ public final class StorageNode implements RequestHandler {
             Suspicion suspicion) {
         this.config = config;
         view = new LocalView(loop);
+        view.setMarkSupplier(store::getHighWaterMark);
         context = new NodeContext(loop, transport, store, view, suspicion);
         view.addListener(map -> applyClusterVersion(map, config.version()));
         view.addListener(this::applyMapToStore);

@@ -7,12 +7,15 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.Holding;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Holdings;
@@ -54,6 +57,25 @@ class EpochLeaseTest extends NodeTestBase {
 
         ScriptedLedger.MEMBERS.forEach(network::reconnect);
         scheduler.runFor(LEASE_DURATION);
+        assertLease(true);
+    }
+
+    @Test
+    void givesNoEvidenceUnderALedgerThatARecoveryHasReplaced() {
+        long recoveredIndex = (firstEpoch + 100_000) * HighWaterMark.INDEXES_PER_EPOCH;
+        call(0, new Request.RaiseMark(new HighWaterMark(200_000, 200_000, recoveredIndex)));
+
+        assertFailure(call(0, new ReadInline(firstEpoch, DIGEST)), ErrorCode.UNAVAILABLE);
+        assertThat(call(0, new Put(firstEpoch, DIGEST, CONTENT))).isInstanceOf(Response.Failure.class);
+        scheduler.runFor(LEASE_DURATION.multipliedBy(2));
+        assertFailure(call(0, new BlobRequest.GetFreshEpoch()), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
+    void keepsItsLeaseWithTheMarkOfALongLog() {
+        call(0, new Request.RaiseMark(new HighWaterMark(9, 9, 1_000_000_000)));
+        scheduler.runFor(LEASE_DURATION);
+
         assertLease(true);
     }
 

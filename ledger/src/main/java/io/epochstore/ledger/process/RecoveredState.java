@@ -7,7 +7,6 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.version.ProcessVersion;
-import io.epochstore.ledger.raft.ratis.OfflineLog;
 import io.epochstore.ledger.state.Assignments;
 import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
@@ -45,7 +44,8 @@ final class RecoveredState {
             LedgerState source, ClusterMap map, NodeSurvey survey, boolean mayLackPlacements, long timeMillis) {
         boolean isSourceCurrent = source.map().equals(map);
         // The nodes may have crashed before they stored a map of an earlier recovery, but its mark is durable.
-        long nodeEpoch = Math.max(survey.getHighestEpoch(), OfflineLog.getRecoveredEpoch(survey.getHighestMark()));
+        long nodeEpoch =
+                Math.max(survey.getHighestEpoch(), survey.getHighestMark().getRecoveredEpoch());
         long epoch = Math.max(map.epoch(), nodeEpoch) + EPOCH_MARGIN;
         List<Assignment> assignments = map.assignments();
         List<PartitionRecord> partitionRecords = source.partitionRecords();

@@ -103,9 +103,12 @@ class MemberQuorumTest {
             // The first two members may have decided before the third was admitted.
             nodes.forEach(StubNode::eraseMark);
             ledger.setScrubRate(1, 1);
+            // The last two members must leave no mark while they stop.
+            nodes.forEach(node -> node.setReachable(false));
             ledger.stopMembers(1, 2, 3);
             nodes.forEach(node -> node.setAnsweredEpochOffset(-1));
             nodes.forEach(node -> node.setReportedEpochOffset(-1));
+            nodes.forEach(node -> node.setReachable(true));
             ledger.restoreDisk(1);
             ledger.restoreDisk(2);
 

@@ -4,6 +4,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.EventLoop;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ public final class LocalView {
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private Deque<EpochWaiter> waiters = new ArrayDeque<>();
     private boolean isExpiryScheduled;
+    private Supplier<HighWaterMark> markSupplier = () -> HighWaterMark.NONE;
     private LongConsumer lagHandler = epoch -> {};
 
     private Consumer<ClusterMap> routingListener = map -> {};
@@ -60,6 +63,16 @@ public final class LocalView {
     /** Sets what receives each map by which requests are to be routed. Its epoch falls if a peer's map proves false. */
     public void setRoutingListener(Consumer<ClusterMap> listener) {
         routingListener = listener;
+    }
+
+    /** Sets the source of the node's durable mark. */
+    public void setMarkSupplier(Supplier<HighWaterMark> supplier) {
+        markSupplier = supplier;
+    }
+
+    /** Whether the node's mark shows that a recovery has replaced the ledger of {@code epoch}. */
+    boolean isReplacedEpoch(long epoch) {
+        return markSupplier.get().hasRecoveryAfter(epoch);
     }
 
     /** Sets what is told that an epoch exists which this node lacks. */
@@ -157,12 +170,19 @@ public final class LocalView {
         if (isRetired) {
             return createFailure(ErrorCode.UNAVAILABLE, "the node is retired");
         }
+        if (isRegistered() && isReplacedEpoch(getMapEpoch())) {
+            return createReplacedFailure(getMapEpoch());
+        }
         return createFailure(
                 ErrorCode.UNAVAILABLE,
                 isRegistered()
                         ? "the node is at epoch=%d, behind the request's epoch=%d"
                                 .formatted(getMapEpoch(), requestEpoch)
                         : "the node has not registered with the ledger since it started");
+    }
+
+    Response.Failure createReplacedFailure(long epoch) {
+        return createFailure(ErrorCode.UNAVAILABLE, "a recovery has replaced the ledger of epoch=%d".formatted(epoch));
     }
 
     public MapUpdate createUpdate(long afterEpoch) {
@@ -176,7 +196,7 @@ public final class LocalView {
 
     /** Whether the lack of a copy is evidence for a reader at {@code epoch} (P6). */
     public boolean mayAnswerAbsent(long epoch) {
-        return isAtLeast(epoch) && !isRetired;
+        return isAtLeast(epoch) && !isRetired && !isReplacedEpoch(getMapEpoch());
     }
 
     /**

@@ -125,7 +125,11 @@ final class RpcProber {
         member.isUnanswered = false;
         member.membership = ack.membership();
         // Until it has caught up, a process may have an empty or old disk, and so may not be a voter at all.
-        boolean isVoter = ack.epoch() > 0 && ack.memberName().equals(endpoint.name());
+        // Nor is the member of a replaced ledger, whose answers would also keep the node from looking for the recovered
+        // one.
+        boolean isVoter = ack.epoch() > 0
+                && ack.memberName().equals(endpoint.name())
+                && !context.view().isReplacedEpoch(ack.epoch());
         member.setKey(isVoter ? ack.key() : null);
         if (isVoter) {
             member.rpcAckedSequence = member.rpcSentSequence;

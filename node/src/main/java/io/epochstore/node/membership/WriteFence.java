@@ -34,6 +34,9 @@ public final class WriteFence {
     /** Returns why the node must not acknowledge a copy at {@code epoch}, or null if it may. */
     public @Nullable Failure findRefusal(long epoch) {
         LocalView view = context.view();
+        if (view.isReplacedEpoch(epoch)) {
+            return view.createReplacedFailure(epoch);
+        }
         if (epoch < minWriteEpoch) {
             return view.createFailure(
                     ErrorCode.UNAVAILABLE,

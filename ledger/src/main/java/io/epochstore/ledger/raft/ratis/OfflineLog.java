@@ -21,9 +21,6 @@ import org.apache.ratis.util.SizeInBytes;
 
 /** The Raft storage of a stopped member, for recovery. Its voting gate stays closed, so it talks to no other member. */
 public final class OfflineLog implements Closeable {
-    /** A recovered log starts at its epoch times this, far beyond the index of any log that it replaces. */
-    private static final long INDEXES_PER_EPOCH = 1 << 16;
-
     /** Skips the terms that the lost ledger may have used without a mark. */
     private static final long TERM_MARGIN = 100_000;
 
@@ -54,17 +51,12 @@ public final class OfflineLog implements Closeable {
     public static EntryId createFirstEntry(long epoch, HighWaterMark mark) {
         long term = Math.max(epoch, mark.term() + TERM_MARGIN)
                 + ThreadLocalRandom.current().nextLong(TERM_MARGIN);
-        return new EntryId(term, epoch * INDEXES_PER_EPOCH);
-    }
-
-    /** Returns at least the first epoch of the latest recovery that {@code mark} includes. */
-    public static long getRecoveredEpoch(HighWaterMark mark) {
-        return mark.entryIndex() / INDEXES_PER_EPOCH;
+        return new EntryId(term, epoch * HighWaterMark.INDEXES_PER_EPOCH);
     }
 
     /** Whether {@code applied} is the snapshot that a recovery wrote. */
     static boolean isFirstState(AppliedState applied) {
-        return applied.entry().index() == applied.state().getEpoch() * INDEXES_PER_EPOCH;
+        return applied.entry().index() == applied.state().getEpoch() * HighWaterMark.INDEXES_PER_EPOCH;
     }
 
     /** Creates the Raft storage of a ledger that starts with {@code state} at {@code entry}. */
