@@ -47,6 +47,10 @@ final class ReleaseCheck {
     private final long epoch;
     private List<MemberPass> passes = List.of();
     private long releasedSequence;
+
+    /** The end of the log at the start. A repair that was in progress then can still append its copy. */
+    private long endSequence;
+
     private int confirmedMemberCount;
 
     /** Whether the check has been blocked, which may have lasted for days. Its earlier confirmations are then void. */
@@ -60,10 +64,11 @@ final class ReleaseCheck {
         this.epoch = context.view().getMapEpoch();
     }
 
-    /** Starts from the beginning of the log, which must be final. */
+    /** Starts from the beginning of the log. */
     void start() {
         confirmedMemberCount = 0;
         wasBlocked = false;
+        endSequence = context.store().getLogEnd(partition).sequence();
         passes = members.listNodeIds().stream().map(MemberPass::new).toList();
         passes.forEach(pass -> owner.submitTask(pass::confirmNextPage));
     }
@@ -75,10 +80,14 @@ final class ReleaseCheck {
                 .mapToLong(start -> start.position().sequence())
                 .min()
                 .orElse(0);
-        if (!wasBlocked && lastSequence > releasedSequence) {
+        if (!needsRestart() && lastSequence > releasedSequence) {
             releasedSequence = lastSequence;
             context.store().releaseLogPrefix(partition, lastSequence);
         }
+    }
+
+    private boolean needsRestart() {
+        return wasBlocked || context.store().getLogEnd(partition).sequence() > endSequence;
     }
 
     private LogPage readPage(LogPosition position) {
@@ -96,7 +105,7 @@ final class ReleaseCheck {
         if (++confirmedMemberCount < ReplicaSet.SIZE) {
             return;
         }
-        if (wasBlocked) {
+        if (needsRestart()) {
             start();
         } else {
             owner.releasePartition(partition);

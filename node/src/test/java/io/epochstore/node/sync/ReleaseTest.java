@@ -201,6 +201,23 @@ class ReleaseTest extends SyncTestBase {
         waitUntil(() -> stores.getFirst().getStatus().blobCount() == 0);
     }
 
+    /** A repair of a drained node's copy can commit just after its retire has begun the release. */
+    @Test
+    void blobThatIsAppendedDuringACheckIsConfirmedToo() {
+        drainNode0();
+        Digest firstDigest = appendBlobs(40, 256 << 10, 0, 1, 2, 3).getFirst();
+        runSeconds(3);
+        dropConfirmationsOfNode3(firstDigest::equals);
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(15);
+        stores.getFirst().appendBlob(DIGEST, new Payload(CONTENT), _ -> {});
+        dropConfirmationsOfNode3(_ -> false);
+
+        waitUntil(() -> !holds(0, firstDigest) && getCopyState(0) == CopyState.ABSENT);
+
+        assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
     private void dropConfirmationsOfNode3(Predicate<Digest> isAffected) {
         network.setMessageFilter((_, destination, message) -> destination.equals(getEndpoint(3))
                 && message instanceof SyncRequest.ConfirmHeld confirm
