@@ -9,6 +9,9 @@
 **Fix.** There is one kind of verification, which always reads with `O_DIRECT`. `DuplicateFilter` uses it too. Callers share a read that has not begun, now
 also of a small blob, so a blob that many clients write at once is not read once for each.
 
+The first version lost the read queue's limit of 64 MiB, which a later test found by reading. Duplicates now have that limit of their own
+(`SegmentStoreTest.refusesWritesBeyondQueueLimit`).
+
 **Cost.** A device read on each replica for every duplicate write and every hit of a verifying existence check. `verify: false` still reads nothing.
 
 **Test.** `DuplicateWriteTest` of the store. `bin/reproduce duplicate-write-accepts-cached-pages` shows it on real processes.

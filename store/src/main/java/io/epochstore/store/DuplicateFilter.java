@@ -23,6 +23,7 @@ final class DuplicateFilter {
     private final SequencedSet<Long> runningReadIds = new LinkedHashSet<>();
     private final Deque<Fence> fences = new ArrayDeque<>();
     private long lastReadId;
+    private long queuedBytes;
 
     DuplicateFilter(StoreContext context, BlobVerifier verifier, CommitQueue commits, LossDeclarations declarations) {
         this.context = context;
@@ -38,9 +39,15 @@ final class DuplicateFilter {
             storeCopy(digest, content, callback);
             return;
         }
+        if (queuedBytes >= context.options().maxQueuedBytes()) {
+            callback.accept(WriteResult.OVERLOADED);
+            return;
+        }
+        queuedBytes += copy.size();
         long readId = ++lastReadId;
         runningReadIds.add(readId);
         verifier.verifyBlob(digest, state -> {
+            queuedBytes -= copy.size();
             switch (state) {
                 case DURABLE -> declarations.awaitExemptions(callback);
                 case PENDING ->

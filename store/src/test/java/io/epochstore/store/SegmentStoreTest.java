@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,17 +187,21 @@ final class SegmentStoreTest {
         assertThat(fixture.store.getStatus().freeBytes()).isEqualTo(expectedFreeBytes);
     }
 
-    @Test
-    void refusesWritesBeyondQueueLimit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesWritesBeyondQueueLimit(boolean areDuplicates) {
         StoreOptions tiny = StoreFixture.TINY;
         fixture.options = new StoreOptions(
                 tiny.clusterId(), tiny.nodeName(), Long.MAX_VALUE, 2048, 4000, 4, tiny.reclaimPolicy());
         fixture.restart();
         List<WriteResult> results = new ArrayList<>();
 
-        for (int count = 0; count < 5; count++) {
-            TestBlob.createRandom(fixture.random, 2000).submitTo(fixture.store, results::add);
-        }
+        List<TestBlob> blobs = Stream.generate(
+                        () -> areDuplicates ? fixture.storeBlob(2000) : TestBlob.createRandom(fixture.random, 2000))
+                .limit(5)
+                .toList();
+
+        blobs.forEach(blob -> blob.submitTo(fixture.store, results::add));
         fixture.runForSeconds(1);
 
         assertThat(Collections.frequency(results, WriteResult.OVERLOADED)).isEqualTo(3);

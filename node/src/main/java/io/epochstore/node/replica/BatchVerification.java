@@ -1,6 +1,7 @@
 package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.index.CopyState;
 import java.util.HashSet;
@@ -11,16 +12,30 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Reads the copies of one existence check, a few at a time. To answer within the client's timeout it skips copies above {@code maxBlobBytes},
+ * Reads the copies of one existence check, a few at a time. To answer within the client's timeout it skips copies outside its {@link Scope},
  * and those that it does not reach in time. The client verifies those with a commit each.
  */
 final class BatchVerification {
     private static final int MAX_CONCURRENT_READS = 16;
-    private static final long TIME_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Which copies are read, and for how long further reads start. */
+    enum Scope {
+        SMALL_COPIES(Limits.MAX_INLINE_BYTES, 500),
+        /** For a node that would refuse the commits. The client's timeout is longer. */
+        ALL_COPIES(Limits.MAX_BLOB_BYTES, 2500);
+
+        private final long maxBlobBytes;
+        private final long timeLimitNanos;
+
+        Scope(long maxBlobBytes, long timeLimitMillis) {
+            this.maxBlobBytes = maxBlobBytes;
+            this.timeLimitNanos = TimeUnit.MILLISECONDS.toNanos(timeLimitMillis);
+        }
+    }
 
     private final NodeContext context;
     private final Iterator<Digest> remainingDigests;
-    private final long maxBlobBytes;
+    private final Scope scope;
     private final Consumer<Set<Digest>> callback;
     private final long startNanos;
     private final Set<Digest> intactDigests = new HashSet<>();
@@ -29,29 +44,27 @@ final class BatchVerification {
     /** A read can complete before the store returns, which must not recurse for each digest. */
     private boolean isStartingReads;
 
-    private BatchVerification(
-            NodeContext context, List<Digest> digests, long maxBlobBytes, Consumer<Set<Digest>> callback) {
+    private BatchVerification(NodeContext context, List<Digest> digests, Scope scope, Consumer<Set<Digest>> callback) {
         this.context = context;
         this.remainingDigests = digests.iterator();
-        this.maxBlobBytes = maxBlobBytes;
+        this.scope = scope;
         this.callback = callback;
         this.startNanos = context.loop().readNanos();
     }
 
     /** Passes to {@code callback} those of {@code digests} whose copies were read and found intact. */
-    static void verifyCopies(
-            NodeContext context, List<Digest> digests, long maxBlobBytes, Consumer<Set<Digest>> callback) {
-        new BatchVerification(context, digests, maxBlobBytes, callback).startReads();
+    static void verifyCopies(NodeContext context, List<Digest> digests, Scope scope, Consumer<Set<Digest>> callback) {
+        new BatchVerification(context, digests, scope, callback).startReads();
     }
 
     private void startReads() {
         isStartingReads = true;
         while (runningCount < MAX_CONCURRENT_READS
                 && remainingDigests.hasNext()
-                && context.loop().readNanos() - startNanos < TIME_LIMIT_NANOS) {
+                && context.loop().readNanos() - startNanos < scope.timeLimitNanos) {
             Digest digest = remainingDigests.next();
             long size = context.store().getBlobSize(digest);
-            if (size >= 0 && size <= maxBlobBytes) {
+            if (size >= 0 && size <= scope.maxBlobBytes) {
                 runningCount++;
                 context.store().verifyBlob(digest, state -> completeRead(digest, state));
             }

@@ -49,8 +49,8 @@ public final class ExistenceHandler {
                         context,
                         request.digests(),
                         request.isLeaseOptional() && !lease.hasLease()
-                                ? Limits.MAX_BLOB_BYTES
-                                : Limits.MAX_INLINE_BYTES,
+                                ? BatchVerification.Scope.ALL_COPIES
+                                : BatchVerification.Scope.SMALL_COPIES,
                         intactDigests -> responder.accept(createHoldings(request, intactDigests::contains)));
             } else {
                 responder.accept(createHoldings(request, _ -> true));
