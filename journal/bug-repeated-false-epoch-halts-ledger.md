@@ -1,0 +1,12 @@
+# A node that keeps answering with a slightly too high epoch halts the ledger (open)
+
+This is what the fix of [false-epoch-halts-ledger](bug-false-epoch-halts-ledger.md) left. It was found by a model's reading of that fix.
+
+**Symptom.** A heartbeat claimed epoch 55 at epoch 5, and a mock of one of three nodes confirmed it. Changes got 503 `NO_QUORUM`. `LEDGER_NOT_READY` named no node,
+since the heartbeat had an unknown node ID.
+
+**Cause.** `EpochEvidence` outvotes a sole node only if it is 100,000 epochs ahead.
+
+**Why it stays.** If all members have old disks, one honest node may be the only one with the lost epochs, and it gives the same answers.
+
+**Test.** It is expected to fail: `bin/reproduce repeated-false-epoch-halts-ledger`.
