@@ -15,9 +15,11 @@ import io.epochstore.cli.common.Output;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Unit;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -205,16 +207,26 @@ public final class NodeCommand {
         }
     }
 
-    /** An add or resume makes its nodes {@code ACTIVE} at once. A repeat for their rack or host must still wait for them. */
+    /**
+     * An add or resume makes its nodes {@code ACTIVE} at once. A repeat for their rack or host must still wait for them, and
+     * continue the operation if it was cancelled.
+     */
     private static List<String> listFillingNames(
             AdminClient client, OperationType type, NodeSelection selection, List<NodeStatus> nodes) {
         if (!selection.hasGroups() || (type != OperationType.ADD && type != OperationType.RESUME)) {
             return List.of();
         }
-        Set<String> names = client.requireFreshOperations().stream()
-                .filter(operation -> operation.type() == type && !operation.isFinished())
-                .flatMap(operation -> operation.nodes().stream())
-                .collect(Collectors.toSet());
+        Set<String> names = new HashSet<>();
+        for (OperationStatus operation : client.requireFreshOperations().reversed()) {
+            if (operation.type() != type) {
+                continue;
+            }
+            if (!operation.isFinished() || operation.state() == OperationState.CANCELLED) {
+                names.addAll(operation.nodes());
+            } else if (operation.state() == OperationState.DONE) {
+                operation.nodes().forEach(names::remove);
+            }
+        }
         return selection.resolveNames(nodes, node -> node.state() == NodeState.ACTIVE && names.contains(node.name()));
     }
 

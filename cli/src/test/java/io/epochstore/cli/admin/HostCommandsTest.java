@@ -62,6 +62,17 @@ class HostCommandsTest {
         assertThat(api.operations).containsExactly(type + " node-1", type + " node-1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "resume"})
+    void repeatForAHostContinuesACancelledOperation(String type) {
+        api.operations.add(type + " node-1");
+        api.listedState = "cancelled";
+
+        api.runNodeCommand(type, "--host=host-1");
+
+        assertThat(api.operations).containsExactly(type + " node-1", type + " node-1");
+    }
+
     @Test
     void patchOfAHostThatWasLeftInMaintenanceFails() {
         api.setState("node-1", "MAINTENANCE");
