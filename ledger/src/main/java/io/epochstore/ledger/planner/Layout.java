@@ -139,15 +139,17 @@ public final class Layout {
         return fits ? originId : NO_NODE;
     }
 
-    /** An origin that must copy the whole partition is limited as in rebalancing, since it may have a smaller disk. */
+    /** An origin that must copy blobs is limited as in rebalancing: its disk may be smaller, or the data may have grown. */
     private boolean canTakeBack(int partition, int originId) {
         Assignment assignment = getAssignment(partition);
+        boolean isFormerHolder = assignment.formerHolderIds().contains(originId);
+        long missingBytes = isFormerHolder ? getMissingBytes(partition, originId) : getPartitionBytes(partition);
         if (assignment.isFullHolder(originId)
-                || assignment.formerHolderIds().contains(originId)
+                || (isFormerHolder && missingBytes <= 0)
                 || !observation.isResponsive(originId)) {
             return true;
         }
-        return getPartitionBytes(partition) < getSpareBytes(originId)
+        return missingBytes < getSpareBytes(originId)
                 && (!oversubscribedIds.get(originId) || getSurplus(originId) <= -1);
     }
 
@@ -164,8 +166,12 @@ public final class Layout {
 
     /** Whether the node has space for the blobs of the partition that it lacks. */
     public boolean canBackfill(int partition, int nodeId) {
+        return hasSpace(nodeId, getMissingBytes(partition, nodeId));
+    }
+
+    private long getMissingBytes(int partition, int nodeId) {
         long heldBytes = observation.getNode(nodeId).contents().latestUsage().getByteCount(partition);
-        return hasSpace(nodeId, getPartitionBytes(partition) - heldBytes);
+        return getPartitionBytes(partition) - heldBytes;
     }
 
     boolean canReceive(int partition, int nodeId) {
@@ -252,7 +258,7 @@ public final class Layout {
 
     void addIncoming(int partition, int nodeId) {
         incomingCounts[nodeId]++;
-        freeBytes[nodeId] -= getPartitionBytes(partition);
+        freeBytes[nodeId] -= Math.max(0, getMissingBytes(partition, nodeId));
     }
 
     int getHomeCount(int nodeId) {

@@ -89,10 +89,26 @@ class ReplacedDiskTest {
         NodeProfile profile = LedgerFixture.createProfile(VICTIM, "rack-0", "host-0", capacityGib << 30);
         fixture.registerNode(new LedgerRequest.Register(
                 LedgerFixture.CLUSTER_ID, profile, fixture.createId(), fixture.createId(), 0));
+
+        assertResumeFillsTo(fixture, 64, maxLoad);
+    }
+
+    /** The node had 192 partitions, and its target is now 96. It reports none of their present blobs. */
+    @ParameterizedTest(name = "diskGib={0}")
+    @CsvSource({"64, 57", "1024, 96"})
+    void resumeFillsAFormerHolderOnlyToItsTargetAndTo90Percent(long diskGib, int maxLoad) {
+        LedgerFixture fixture = createCluster(4, 4);
+        fixture.runOperation(OperationType.DRAIN, VICTIM);
+        fixture.addNodes(fixture.registerNodes(4, 4));
+
+        assertResumeFillsTo(fixture, diskGib, maxLoad);
+    }
+
+    private static void assertResumeFillsTo(LedgerFixture fixture, long diskGib, int maxLoad) {
         fixture.submitOperation(OperationType.RESUME, VICTIM);
 
         do {
-            fixture.freeBytesByName.put(VICTIM, (64L - fixture.getLoad(VICTIM)) << 30);
+            fixture.freeBytesByName.put(VICTIM, (diskGib - fixture.getLoad(VICTIM)) << 30);
             fixture.applyPlan();
             assertThat(fixture.getLoad(VICTIM)).isLessThanOrEqualTo(maxLoad);
         } while (fixture.syncNodes());
