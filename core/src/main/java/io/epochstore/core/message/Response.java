@@ -86,9 +86,14 @@ public sealed interface Response {
         }
     }
 
-    /** The result of a {@link Request.PingPeer}: how the ping failed, or null if the peer answered with a {@link Pong}. */
+    /**
+     * The result of a {@link Request.PingPeer}.
+     *
+     * @param failure how the ping failed, or null if the peer answered with a {@link Pong}
+     * @param isLeaseLost the peer's {@link PaddedPong#isLeaseLost}, also if the sender does not report it as a failure
+     */
     @Tag(8)
-    record PeerPinged(@Nullable Failure failure) implements Response {}
+    record PeerPinged(@Nullable Failure failure, @Since(3) boolean isLeaseLost) implements Response {}
 
     /**
      * Bytes of a blob whose whole size is {@code size}.

@@ -231,6 +231,7 @@ final class PeerSurvey {
         private final Target target;
         private final long generation;
         private final boolean wasAccused;
+        private final boolean wasUp;
         private final long startNanos = loop.readNanos();
         private final List<NodeInfo> reporters = new ArrayList<>();
         private final List<NodeInfo> failedReporters = new ArrayList<>();
@@ -247,6 +248,7 @@ final class PeerSurvey {
             this.target = target;
             generation = target.generation;
             wasAccused = peers.isAccused(target.nodeId);
+            wasUp = ledger.getMap().getNode(target.nodeId).health() == NodeHealth.UP;
         }
 
         void sendPings(List<NodeInfo> sample) {
@@ -288,6 +290,10 @@ final class PeerSurvey {
                 Response.Failure failure = pinged.failure();
                 if (failure == null) {
                     reporters.add(sender);
+                    // A sender without a stable lease cannot blame the node, but a node needs its lease to become UP.
+                    if (pinged.isLeaseLost() && !wasUp) {
+                        failedReporters.add(sender);
+                    }
                 } else if (failure.code() != ErrorCode.OVERLOADED && failure.code() != ErrorCode.STARTING) {
                     // An OVERLOADED ping has not left the sender, and STARTING ends by itself.
                     reporters.add(sender);

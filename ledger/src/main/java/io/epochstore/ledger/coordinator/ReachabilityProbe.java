@@ -111,14 +111,15 @@ final class ReachabilityProbe {
 
     private void recordResponse(
             PingHistory history, NodeInfo node, @Nullable NodeInfo relay, long startNanos, Response response) {
-        if (response instanceof Response.Pong || response.equals(new Response.PeerPinged(null))) {
+        if (response instanceof Response.Pong
+                || (response instanceof Response.PeerPinged pinged && pinged.failure() == null)) {
             history.recordSuccess();
             return;
         }
 
         if (relay == null && response instanceof Response.Failure failure) {
             history.recordError(failure, null);
-        } else if (relay != null && response instanceof Response.PeerPinged(Response.Failure failure)) {
+        } else if (relay != null && response instanceof Response.PeerPinged(Response.Failure failure, boolean _)) {
             history.recordError(failure, relay.profile().rack());
             survey.recordPingFailure(node.id(), startNanos);
         }

@@ -211,7 +211,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
             Response peerResponse =
                     isLinkBlocked.test(node, peer) || isTcpBlocked.test(node, peer) ? TIMEOUT : answerPing(peer);
             Response result =
-                    new Response.PeerPinged(peerResponse instanceof Response.Failure failure ? failure : null);
+                    new Response.PeerPinged(peerResponse instanceof Response.Failure failure ? failure : null, false);
             loop.schedule(
                     peerResponse.equals(TIMEOUT) ? Request.PingPeer.PING_TIMEOUT_NANOS : 0,
                     () -> handler.accept(result));

@@ -15,7 +15,6 @@ import io.epochstore.store.WriteResult;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that concern the node itself and no blob: pings, its inventory, and the ledger's mark. */
 public final class ControlHandler {
@@ -65,7 +64,7 @@ public final class ControlHandler {
                     .createFailure(ErrorCode.UNAVAILABLE, "nodeId=%d is not in this node's map".formatted(nodeId)));
             return;
         }
-        Consumer<Response> reporter = response -> responder.accept(new Response.PeerPinged(findPingFailure(response)));
+        Consumer<Response> reporter = response -> responder.accept(createPingReport(response));
         sendPing(peer, new Request.PaddedPing(Request.PaddedPing.PADDING), response -> {
             // A peer of version 2 has no padded ping.
             if (response instanceof Response.Failure failure && failure.code() == ErrorCode.INCOMPATIBLE_VERSION) {
@@ -77,11 +76,13 @@ public final class ControlHandler {
     }
 
     /** A peer without a lease confirms no write. That is its own fault only if this node had a lease all that time. */
-    private Response.@Nullable Failure findPingFailure(Response response) {
-        if (response instanceof Response.PaddedPong pong && pong.isLeaseLost() && lease.isLeaseStable()) {
-            return new Response.Failure(ErrorCode.UNAVAILABLE, "the peer has had no epoch lease for down_timeout");
+    private Response createPingReport(Response response) {
+        if (response instanceof Response.PaddedPong pong && pong.isLeaseLost()) {
+            var failure =
+                    new Response.Failure(ErrorCode.UNAVAILABLE, "the peer has had no epoch lease for down_timeout");
+            return new Response.PeerPinged(lease.isLeaseStable() ? failure : null, true);
         }
-        return response instanceof Response.Failure failure ? failure : null;
+        return new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null, false);
     }
 
     private void sendPing(NodeInfo peer, Request ping, Consumer<Response> handler) {

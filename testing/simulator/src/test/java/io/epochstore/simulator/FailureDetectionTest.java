@@ -167,6 +167,28 @@ class FailureDetectionTest {
     }
 
     @Test
+    void pauseOfPeersKeepsANodeWithoutALeaseDown() {
+        startCluster(4, 0);
+        environment.addFilter((_, _, message) -> message instanceof byte[]);
+        environment.network.partition(
+                nodes.subList(0, 1),
+                followers.stream().map(LedgerMember::getEndpoint).toList());
+        waitForHealth(NodeHealth.DOWN);
+        runSeconds(10);
+
+        for (Endpoint peer : nodes.subList(1, 4)) {
+            SimulatedLoop loop = cluster.getMachine(peer.name()).getLoop();
+            loop.pause();
+            runSeconds(3);
+            loop.resume();
+        }
+
+        assertOnlyDown(nodes.subList(0, 1));
+        environment.network.healPartitions();
+        waitForHealth(NodeHealth.UP);
+    }
+
+    @Test
     void nodeThatOnlyTheLeaderMissesStaysUpWithoutUdp() {
         startCluster(6, 0);
         environment.addFilter((_, _, message) -> message instanceof byte[]);
