@@ -84,6 +84,9 @@ abstract class ClientOperation {
     /** Called before each tick, so that bytes on a slow link can extend the deadline. */
     void checkTransfers() {}
 
+    /** Called instead of {@link #handleTick} if the budget for retries is used up. */
+    void handleTickWithoutRetry() {}
+
     final void start() {
         context.addOperationCount(1);
         context.router.recordOperationStart();
@@ -228,6 +231,8 @@ abstract class ClientOperation {
             }
             if (tryAcquireRetry()) {
                 handleTick();
+            } else {
+                handleTickWithoutRetry();
             }
         }
     }

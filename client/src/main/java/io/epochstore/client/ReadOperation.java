@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
     private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** In this last fraction of its timeout, a read that has met only silent nodes asks all others. */
+    private static final int FINAL_ATTEMPT_TIMEOUT_DIVISOR = 5;
 
     private record PendingRead(Peer peer, SentRequest request) {}
 
@@ -292,6 +296,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTick() {
+        if (tryFinalAttempt()) {
+            return;
+        }
         if (!mayAddRequest()) {
             pendingReads.forEach(read -> read.peer.checkSilence());
             return;
@@ -320,6 +327,36 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
                 askSeeds(isHedge ? 1 : MAX_SEEDS_PER_TICK);
             }
         }
+    }
+
+    @Override
+    void handleTickWithoutRetry() {
+        tryFinalAttempt();
+    }
+
+    /**
+     * Asks the nodes that the budgets have kept the read from asking, if its deadline is near. Requests that wait for a working node or
+     * for the link prevent that, so it adds little to an overload. Returns whether it has sent a request.
+     */
+    private boolean tryFinalAttempt() {
+        long nowNanos = context.loop.readNanos();
+        ReplicaAnswers current = answers;
+        if (current == null
+                || getDeadlineNanos() - nowNanos > context.timeoutNanos / FINAL_ATTEMPT_TIMEOUT_DIVISOR
+                || current.countAnswers(Answer.ABSENT) > 0
+                || !current.hasAskedOnlySilentNodes(SentRequest.MAX_IDLE_NANOS)
+                || pendingReads.stream().anyMatch(read -> read.request.isInTransfer(nowNanos))) {
+            return false;
+        }
+        current.includeFormerHolders();
+        boolean hasSentRequest = false;
+        for (int index = 0; index < current.route.getPeerCount(); index++) {
+            if (!current.wasAsked(index) && ReplicaSelector.mayAskNode(current, trafficClass, index)) {
+                askNode(current, index);
+                hasSentRequest = true;
+            }
+        }
+        return hasSentRequest;
     }
 
     @Override
@@ -378,9 +415,16 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         return index >= 0;
     }
 
+    /** The nodes that have already failed come last, since {@link #mayAddRequest} may permit only one request. */
     private void askRemainingNodes(ReplicaAnswers current, boolean includesAvoided) {
+        askMatchingNodes(current, includesAvoided, index -> !current.wasAsked(index));
+        askMatchingNodes(current, includesAvoided, current::wasAsked);
+    }
+
+    private void askMatchingNodes(ReplicaAnswers current, boolean includesAvoided, IntPredicate indexFilter) {
         for (int index = 0; index < current.route.getPeerCount(); index++) {
-            if (ReplicaSelector.mayAskNode(current, trafficClass, index)
+            if (indexFilter.test(index)
+                    && ReplicaSelector.mayAskNode(current, trafficClass, index)
                     && (includesAvoided || !current.route.isAvoided(index))
                     && mayAddRequest()) {
                 askNode(current, index);

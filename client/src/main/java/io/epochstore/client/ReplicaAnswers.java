@@ -27,12 +27,16 @@ final class ReplicaAnswers {
     final Route route;
     private final Answer[] answers;
 
+    /** Unlike {@link #answers}, this survives {@link #resetFailures}. */
+    private final boolean[] wasAsked;
+
     /** Created on demand, since most reads find their blob. */
     private @Nullable AbsenceProof proof;
 
     ReplicaAnswers(Route route) {
         this.route = route;
         answers = new Answer[route.getPeerCount()];
+        wasAsked = new boolean[answers.length];
         Arrays.fill(answers, 0, route.getMemberCount(), Answer.UNASKED);
         Arrays.fill(answers, route.getMemberCount(), answers.length, Answer.EXCLUDED);
     }
@@ -43,6 +47,11 @@ final class ReplicaAnswers {
 
     void markPending(int index) {
         answers[index] = Answer.PENDING;
+        wasAsked[index] = true;
+    }
+
+    boolean wasAsked(int index) {
+        return wasAsked[index];
     }
 
     void recordAnswer(int index, Answer answer, boolean hasLease) {
@@ -137,6 +146,18 @@ final class ReplicaAnswers {
             }
         }
         return isQueuedAtWorkingNode();
+    }
+
+    /** Whether some node was never asked, and every other one has sent this client no response for {@code minSilenceNanos}. */
+    boolean hasAskedOnlySilentNodes(long minSilenceNanos) {
+        boolean hasUnaskedNode = false;
+        for (int index = 0; index < answers.length; index++) {
+            if (wasAsked[index] && route.getPeer(index).getSilenceNanos() < minSilenceNanos) {
+                return false;
+            }
+            hasUnaskedNode |= !wasAsked[index];
+        }
+        return hasUnaskedNode;
     }
 
     /** Whether some current member is unlikely to answer "absent" soon and with a lease. */

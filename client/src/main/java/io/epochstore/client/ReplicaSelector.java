@@ -14,6 +14,7 @@ final class ReplicaSelector {
     /** Weights of the criteria by which a node is chosen. The number of its pending reads has weight 1. */
     private static final long AVOIDED_COST = 1L << 40;
 
+    private static final long ALREADY_ASKED_COST = 1L << 38;
     private static final long NOT_PREFERRED_COST = 1L << 36;
     private static final long RANK_COST = 1L << 32;
 
@@ -70,6 +71,7 @@ final class ReplicaSelector {
             if (mayAskNode(answers, trafficClass, index)) {
                 Peer peer = route.getPeer(index);
                 long cost = (route.isAvoided(index) ? AVOIDED_COST : 0)
+                        + (answers.wasAsked(index) ? ALREADY_ASKED_COST : 0)
                         + (peer.equals(preferredHolder) ? 0 : NOT_PREFERRED_COST)
                         + route.getRank(index) * RANK_COST
                         + peer.getPendingReadCount()
