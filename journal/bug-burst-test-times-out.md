@@ -6,4 +6,6 @@ Seen in a CI run of an independent model-run test of the store, and twice in two
 handshake. It starts 200 at once, which share the CPUs with the first uploads. `HandshakeThrottle` is not the cause: the test also
 failed alone, with fewer handshakes than the throttle's burst.
 
-**Fix.** The test has a client without a connect timeout. The request's 3 minutes and the server's 10 s for a handshake still apply.
+**Failed attempt.** A client without a connect timeout passed, but an independent model-run review found that less strict.
+
+**Fix.** As that review proposed, the test keeps the 2 s, opens its connections 8 at a time, and starts all 200 bodies together once they are open.

@@ -15,11 +15,12 @@ enum SeededDefect {
     LATE_ANSWER_COUNTS_FOR_NEWEST_PROBE(
             "node.membership.DatagramProber", "endpoint, sent.sequence,", "endpoint, sentSequence,"),
     ACKNOWLEDGMENTS_OF_MIXED_EPOCHS(
-            "client.WriteOperation", "other.getAcknowledgedEpoch() == epoch", "other.hasAcknowledged()"),
+            "client.WriteOperation", "replica.getAcknowledgedEpoch() == epoch", "replica.hasAcknowledged()"),
     NOT_FOUND_FROM_ONE_REPLICA(
             "client.AbsenceProof", "return isMapFresh && isCovered();", "return !absentNodeIds.isEmpty();"),
     NOT_FOUND_FROM_STALE_MAP("client.AbsenceProof", "return isMapFresh && isCovered();", "return isCovered();"),
-    NOT_FOUND_WITH_TWO_LOST_MEMBERS("core.map.CoverRule", "lostCount <= 1", "lostCount <= 2"),
+    NOT_FOUND_WITH_TWO_LOST_MEMBERS(
+            "core.map.CoverRule", "hasAllSurvivors && lostCount <= 1", "hasAllSurvivors && lostCount <= 2"),
     SETTLING_FROM_ONE_SOURCE(
             "node.sync.PartitionSync",
             "!CoverRule.coversPreviousSets(map, assignment, pulledSourceIds::contains)",
@@ -51,7 +52,7 @@ enum SeededDefect {
     REFUSED_WRITES_NOT_FORWARDED("node.sync.SyncService", "forwarder.start();", ""),
     RELEASE_WITHOUT_CONFIRMATION("node.sync.ReleaseCheck", "if (!page.entries().isEmpty())", "if (false)"),
     EPOCH_REPORTED_BEFORE_REGISTRATION(
-            "node.membership.LocalView", "return self == null ? 0 : history.getEpoch();", "return history.getEpoch();"),
+            "node.membership.LocalView", "return self == null ? 0 : getMapEpoch();", "return getMapEpoch();"),
     RESTART_KEEPS_SYNCED_EPOCH(
             "ledger.state.Registration",
             "Assignments.replaceEpoch(assignment.syncedEpochs(), nodeId, 0)",

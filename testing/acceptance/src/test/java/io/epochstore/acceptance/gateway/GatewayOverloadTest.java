@@ -7,12 +7,10 @@ import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.Socket;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +21,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class GatewayOverloadTest {
     static final ClusterFixture FIXTURE = new ClusterFixture();
 
     private static final int BLOB_BYTES = 6 << 20;
+    private static final int BURST_UPLOAD_COUNT = 200;
     private static final Duration BURST_TIMEOUT = Duration.ofMinutes(3);
 
     private final GatewayClient gateway = new GatewayClient(FIXTURE, "node-1");
@@ -80,22 +82,33 @@ class GatewayOverloadTest {
 
     @Test
     void savesEveryUploadOfBurst() throws Exception {
-        // The fixture's client allows 2 s to connect. That includes the TLS handshake, which here queues behind 199
-        // others.
-        try (HttpClient client = HttpClient.newBuilder()
-                        .version(HttpClient.Version.HTTP_1_1)
-                        .sslContext(FIXTURE.getHttpClient().sslContext())
-                        .build();
-                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             byte[] suffix = createContent(BLOB_BYTES);
-            HttpRequest request = gateway.createRequest("/cas")
-                    .timeout(BURST_TIMEOUT)
-                    .POST(BodyPublishers.ofInputStream(() -> new SequenceInputStream(
-                            new ByteArrayInputStream(createContent(16)), new ByteArrayInputStream(suffix))))
-                    .build();
-            Callable<String> upload =
-                    () -> client.send(request, BodyHandlers.ofString()).body();
-            for (Future<String> response : executor.invokeAll(Collections.nCopies(200, upload))) {
+            // The client allows 2 s for each handshake, so only a few run at once. The bodies start together after the
+            // last.
+            var handshakePermits = new Semaphore(8);
+            var connectedUploads = new Phaser(BURST_UPLOAD_COUNT);
+            Supplier<InputStream> body = () -> {
+                handshakePermits.release();
+                connectedUploads.arriveAndAwaitAdvance();
+                return new SequenceInputStream(
+                        new ByteArrayInputStream(createContent(16)), new ByteArrayInputStream(suffix));
+            };
+            Callable<String> upload = () -> {
+                handshakePermits.acquire();
+                try {
+                    return new String(
+                            gateway.sendRequest(gateway.createRequest("/cas")
+                                            .timeout(BURST_TIMEOUT)
+                                            .POST(BodyPublishers.ofInputStream(body)))
+                                    .body(),
+                            StandardCharsets.UTF_8);
+                } finally {
+                    connectedUploads.forceTermination();
+                    handshakePermits.release();
+                }
+            };
+            for (Future<String> response : executor.invokeAll(Collections.nCopies(BURST_UPLOAD_COUNT, upload))) {
                 assertThat(response.get()).contains("\"size\":" + (BLOB_BYTES + 16));
             }
         }
