@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,8 @@ class FullMemberTest {
         startCluster(3);
         saveBlobs(BLOB_COUNT);
 
+        // Otherwise the full node fetches the second copies into its reserve while the counts are compared.
+        admin.updateSettings(Map.of("repair_node_rate", "0"));
         fixture.getCluster().killProcess("node-3");
         admin.waitUntil("node-3 to be DOWN", TIMEOUT, () -> getNode("node-3").health() == NodeHealth.DOWN);
 
@@ -50,6 +53,13 @@ class FullMemberTest {
                 () -> listBlobCounts().equals(expectedCounts));
         assertThat(fixture.runCli("status").stdout())
                 .contains("BELOW_TWO_COPIES", "with 1 live copies (%d blobs)".formatted(BLOB_COUNT - heldCount));
+
+        admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
+        Polling.waitUntil(
+                "2 copies of every blob",
+                TIMEOUT,
+                () -> listBlobCounts().equals(List.of(0L, 0L, (long) BLOB_COUNT, 0L)));
+        assertThat(getNode(SMALL_NODE).blobCount()).isEqualTo(BLOB_COUNT);
     }
 
     @Test
