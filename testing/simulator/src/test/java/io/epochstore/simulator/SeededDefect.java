@@ -117,7 +117,6 @@ enum SeededDefect {
                         "a substitute without space for a backfill gets an empty disk after its sources have restarted";
                     case SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES, SUBSTITUTE_SKIPS_FAILED_FETCH ->
                         "a substitute of three full homes misses writes";
-                    case COVER_OMITS_FAILED_MEMBER -> "one acknowledging node gets an old disk and the other fails";
                     case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
                     case RELEASE_WITHOUT_CONFIRMATION ->
                         "a former member holds the third copy of a blob that was saved after it left";
