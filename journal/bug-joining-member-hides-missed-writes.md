@@ -12,5 +12,6 @@ if that takes 15 s. Status believes that lag. Not counting such a member was rej
 
 **Cost.** Under load, a partition that waits for its backfill causes the pulls of a settled one. A backfill whose fetches fail shows as 2 copies.
 A peer that restarts forgets where the tail began, so writes that were missed before then still wait for the backfill, unless the other peer lists them.
+Status then [counts one copy fewer](bug-member-without-tail-counts-for-missed-writes.md).
 
 **Test.** `BackfillTest.joiningMemberFetchesOrReportsTheWritesThatItMisses`, and `bin/reproduce joining-node-counts-for-missed-writes`.

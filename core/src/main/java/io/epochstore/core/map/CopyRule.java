@@ -86,7 +86,8 @@ public final class CopyRule {
         return holdsSettledBlobs(map, assignment, nodeId);
     }
 
-    private static boolean hasSyncedPast(Assignment assignment, ReplicaSet set, int nodeId) {
+    /** Whether {@code set} has ended, and the node has reported that it holds all of its writes. */
+    public static boolean hasSyncedPast(Assignment assignment, ReplicaSet set, int nodeId) {
         return !set.isCurrent() && assignment.getSyncedEpoch(nodeId) >= set.endEpoch();
     }
 

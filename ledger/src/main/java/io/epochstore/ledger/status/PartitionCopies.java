@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Lower bounds for the live copies of one partition's blobs. The map says which nodes should hold them. The nodes' blob
@@ -132,7 +133,25 @@ final class PartitionCopies {
                 && !assignment.deferredNodeIds().isEmpty()) {
             return false;
         }
-        return !node.isLagging(partition);
+        return !node.isLagging(partition) && canDetectLag(nodeId);
+    }
+
+    /** A member that is catching up finds the writes that it has missed only in the other members' log tails (P7). */
+    private boolean canDetectLag(int nodeId) {
+        if (assignment.isDeferred(nodeId) || CopyRule.holdsEndedSets(map, assignment, nodeId)) {
+            return true;
+        }
+        return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+                .filter(set -> set.contains(nodeId) && !CopyRule.hasSyncedPast(assignment, set, nodeId))
+                .allMatch(set -> set.listNodeIds().stream().anyMatch(id -> id != nodeId && servesTail(id, set)));
+    }
+
+    /** Whether the node's tail lists its writes of {@code set}. A restart moves the start of the tail to the log's end. */
+    private boolean servesTail(int nodeId, ReplicaSet set) {
+        return servingNodes.containsKey(nodeId)
+                && assignment.current().contains(nodeId)
+                && assignment.hasEverSynced(nodeId)
+                && !map.getNode(nodeId).hasRestartedSince(set);
     }
 
     private int countAssignedCopies(Predicate<ServingNode> isCounted, Predicate<ServingNode> isUpToDate) {
