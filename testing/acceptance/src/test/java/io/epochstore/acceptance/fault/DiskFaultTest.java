@@ -98,8 +98,8 @@ class DiskFaultTest extends SharedClusterTestBase {
             assertThat(fixture.getClient().get(blob.digest())).isEqualTo(blob.generateBytes());
             for (String name : damagedNames) {
                 // The client may have asked the intact replica first.
-                Response response =
-                        cluster.observer().sendRequest(name, new BlobRequest.Read(0, blob.digest(), size - 64, 64));
+                Response response = CopyAudit.readRange(
+                        cluster.observer(), name, new BlobRequest.Read(0, blob.digest(), size - 64, 64));
                 if (response instanceof Response.Content content) {
                     assertThat(blob.content().matchesBytes(size - 64, content.bytes()))
                             .isTrue();
