@@ -6,6 +6,7 @@ Seen in a CI run of an independent model-run test of the store, and twice in two
 handshake. It starts 200 at once, which share the CPUs with the first uploads. `HandshakeThrottle` is not the cause: the test also
 failed alone, with fewer handshakes than the throttle's burst.
 
-**Failed attempt.** A client without a connect timeout passed, but an independent model-run review found that less strict.
+**Failed attempts.** A client without a connect timeout passed, and so did opening the connections 8 at a time. Independent model-run reviews found both less
+strict: the second no longer tests a burst of handshakes, which once exposed too strict a throttle. Both are undone.
 
-**Fix.** As that review proposed, the test keeps the 2 s, opens its connections 8 at a time, and starts all 200 bodies together once they are open.
+**State.** The test is unchanged. It needs CPUs for 200 handshakes in 2 s, and so an otherwise idle machine.

@@ -92,7 +92,7 @@ class CacheFaultTest {
                 .asString(StandardCharsets.UTF_8)
                 .containsPattern("epochstore_node_cache_entries\\S+ [34]\\d\\.0");
 
-        cluster.startProcesses("node-2"); // A change needs 2 storage nodes.
+        cluster.startProcesses(List.of("node-2")); // A change needs 2 storage nodes.
         fixture.getAdminClient().updateSettings(Map.of("cache_size", "0"));
         waitUntilEntryBytesAreAtMost("node-3", 0);
     }

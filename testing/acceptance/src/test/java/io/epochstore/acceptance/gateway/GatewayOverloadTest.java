@@ -7,7 +7,6 @@ import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.core.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -21,9 +20,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Phaser;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,7 +31,6 @@ class GatewayOverloadTest {
     static final ClusterFixture FIXTURE = new ClusterFixture();
 
     private static final int BLOB_BYTES = 6 << 20;
-    private static final int BURST_UPLOAD_COUNT = 200;
     private static final Duration BURST_TIMEOUT = Duration.ofMinutes(3);
 
     private final GatewayClient gateway = new GatewayClient(FIXTURE, "node-1");
@@ -84,31 +79,15 @@ class GatewayOverloadTest {
     void savesEveryUploadOfBurst() throws Exception {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             byte[] suffix = createContent(BLOB_BYTES);
-            // The client allows 2 s for each handshake, so only a few run at once. The bodies start together after the
-            // last.
-            var handshakePermits = new Semaphore(8);
-            var connectedUploads = new Phaser(BURST_UPLOAD_COUNT);
-            Supplier<InputStream> body = () -> {
-                handshakePermits.release();
-                connectedUploads.arriveAndAwaitAdvance();
-                return new SequenceInputStream(
-                        new ByteArrayInputStream(createContent(16)), new ByteArrayInputStream(suffix));
-            };
-            Callable<String> upload = () -> {
-                handshakePermits.acquire();
-                try {
-                    return new String(
-                            gateway.sendRequest(gateway.createRequest("/cas")
-                                            .timeout(BURST_TIMEOUT)
-                                            .POST(BodyPublishers.ofInputStream(body)))
-                                    .body(),
-                            StandardCharsets.UTF_8);
-                } finally {
-                    connectedUploads.forceTermination();
-                    handshakePermits.release();
-                }
-            };
-            for (Future<String> response : executor.invokeAll(Collections.nCopies(BURST_UPLOAD_COUNT, upload))) {
+            Callable<String> upload = () -> new String(
+                    gateway.sendRequest(gateway.createRequest("/cas")
+                                    .timeout(BURST_TIMEOUT)
+                                    .POST(BodyPublishers.ofInputStream(() -> new SequenceInputStream(
+                                            new ByteArrayInputStream(createContent(16)),
+                                            new ByteArrayInputStream(suffix)))))
+                            .body(),
+                    StandardCharsets.UTF_8);
+            for (Future<String> response : executor.invokeAll(Collections.nCopies(200, upload))) {
                 assertThat(response.get()).contains("\"size\":" + (BLOB_BYTES + 16));
             }
         }
