@@ -5,6 +5,7 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.Commit;
@@ -204,14 +205,15 @@ public final class WriteHandler {
         return null;
     }
 
-    /** False if this node is full too: all three may only have refused a large blob, and have space for smaller ones. */
+    /** A full node may only have refused a large blob. So this is false if this node is full too, or a full one needs it for the quorum. */
     private boolean isOnlyReplicaWithSpace(Digest digest) {
         ClusterMap map = context.view().getMap();
         ReplicaSet members = map.getAssignment(map.getPartition(digest)).current();
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
-            int nodeId = members.getNodeId(index);
-            if (map.getNode(nodeId).isFull()
-                    == (nodeId == context.view().getSelf().id())) {
+            NodeInfo member = map.getNode(members.getNodeId(index));
+            if (!member.isLive()
+                    || member.isFull()
+                            == (member.id() == context.view().getSelf().id())) {
                 return false;
             }
         }

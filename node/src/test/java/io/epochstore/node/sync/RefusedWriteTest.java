@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.ErrorCode;
@@ -62,6 +63,15 @@ class RefusedWriteTest extends SyncTestBase {
     @Test
     void fullReplicaStoresABlobThatFits() {
         List.of(0, 1, 2).forEach(nodeId -> changeNode(nodeId, node -> node.withFull(true)));
+
+        assertThat(call(0, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+    }
+
+    /** The other full replica may still have space for the blob, and needs this one to save it. */
+    @Test
+    void replicaStoresABlobWhileOneOfTwoFullReplicasIsDown() {
+        changeNode(1, node -> node.withFull(true));
+        changeNode(2, node -> node.withFull(true).withHealth(NodeHealth.DOWN));
 
         assertThat(call(0, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
     }
