@@ -93,6 +93,7 @@ class CacheFaultTest {
                 .containsPattern("epochstore_node_cache_entries\\S+ [34]\\d\\.0");
 
         cluster.startProcesses(List.of("node-2")); // A change needs 2 storage nodes.
+        cluster.waitUntilReady(List.of("node-2"));
         fixture.getAdminClient().updateSettings(Map.of("cache_size", "0"));
         waitUntilEntryBytesAreAtMost("node-3", 0);
     }
