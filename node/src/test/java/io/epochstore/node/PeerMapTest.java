@@ -13,6 +13,8 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.core.version.ProcessVersion;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,27 @@ class PeerMapTest extends NodeTestBase {
         scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(nodes.getFirst().findMap().epoch()).isEqualTo(ledger.getEpoch());
+    }
+
+    /** A gateway without a map announces epoch 1 at its own node for as long as a read waits. */
+    @Test
+    void emptyNodeInAMinorityFetchesAPeersMapWhileItsGatewayAnnouncesEpoch1() throws IOException {
+        network.partition(List.of(getEndpoint(0), getEndpoint(3)), ScriptedLedger.MEMBERS);
+        stopNode(0);
+        stopNode(3);
+        TestProcess wiped = startProcess(getEndpoint(3), new SimulatedDisk(scheduler.splitRandom()));
+        List<ClusterMap> routingMaps = new ArrayList<>();
+        wiped.node().setRoutingListener(routingMaps::add);
+        wiped.loop()
+                .scheduleRepeating(
+                        Duration.ofMillis(2).toNanos(),
+                        () -> wiped.node().handleRequest(new Request.AnnounceMap(1, getEndpoint(3)), _ -> {}));
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        restartNode(0);
+        waitUntil(() -> !routingMaps.isEmpty());
+
+        assertThat(routingMaps.getFirst().epoch()).isEqualTo(firstEpoch);
     }
 
     @ParameterizedTest

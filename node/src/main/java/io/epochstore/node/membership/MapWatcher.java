@@ -51,7 +51,11 @@ public final class MapWatcher {
     private long pollGeneration;
 
     private long expectedEpoch;
+
+    /** The source of the highest epoch that was announced since the last fetch, and that epoch. */
     private @Nullable Endpoint expectedEpochSource;
+
+    private long sourceEpoch;
     private boolean isFetching;
 
     public MapWatcher(NodeContext context, LedgerDirectory directory) {
@@ -84,8 +88,10 @@ public final class MapWatcher {
             return;
         }
         expectedEpoch = Math.max(expectedEpoch, epoch);
-        if (source != null && source.findAddressError() == null) {
+        // A gateway without a map announces epoch 1 at this node far more often than a peer announces its map.
+        if (source != null && epoch >= sourceEpoch && source.findAddressError() == null) {
             expectedEpochSource = source;
+            sourceEpoch = epoch;
         }
         if (!isFetching) {
             isFetching = true;
@@ -179,6 +185,7 @@ public final class MapWatcher {
     private List<Endpoint> selectSources() {
         Endpoint source = expectedEpochSource;
         expectedEpochSource = null;
+        sourceEpoch = 0;
         boolean mayAskPeers = ledgerSilenceTest.getAsBoolean();
         List<Endpoint> sources = new ArrayList<>();
         sources.add(
