@@ -140,4 +140,9 @@ It ran the soak's Maven command on 9 CPUs that other work shared, with 1.03 mill
 
 But the nodes' file descriptors reached 204 to 211, against a limit of 200, and one node's median rose by 10 in the last third, against an allowance of 8. All other
 gauges passed. In a later run of one minute, a node had 98 jars of the test's class path open, 35 sockets, 21 descriptors of event loops and 8 of segments.
-The likely cause of the growth is that each segment that was ever read stays open, twice, and that compactions seal small segments. That is not verified, and nothing was changed.
+The likely cause of the growth is that each segment that was ever read stays open, twice, and that compactions seal small segments.
+
+The number of segments did grow with releases and restarts, and not only with the data, since nothing merged them. The load's blobs of 128 KiB gave each a second
+descriptor, for `sendfile`. Now small segments are merged once there are more than 6, and the second descriptor closes after 1 to 2 s without a range.
+A merge rewrites less than 64 MiB of each segment. Closing idle segments was not tried: the load reads all of them every few seconds.
+The tests are `ReclamationTest.mergesSmallSegmentsAndKeepsLogPositions` and `LocalDiskTest.releasesIdleRangeDescriptorWithoutBreakingRanges`.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActiveSegment {
     /** Bounds the summary in memory, and the work of reclaiming one segment. */
-    private static final int MAX_RECORD_COUNT = 1 << 17;
+    static final int MAX_RECORD_COUNT = 1 << 17;
 
     final Segment segment;
 

@@ -215,7 +215,7 @@ final class CommitQueue {
             }
         }
         write.isIndexed = true;
-        target.segment.liveBytes += write.getRecordBytes();
+        target.segment.addLiveRecord(write.getRecordBytes());
     }
 
     private void failQueuedWrites(WriteResult result) {

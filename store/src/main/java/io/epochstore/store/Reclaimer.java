@@ -6,6 +6,7 @@ import io.epochstore.store.format.FileNames;
 import io.epochstore.store.index.PartitionLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,9 @@ final class Reclaimer {
 
     private static final long REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final double LOW_SPACE_COMPACTION_THRESHOLD = 0.04;
+
+    /** Each restart, and many a release, seals a segment early. Every segment that is read takes a file descriptor. */
+    private static final int MAX_SMALL_SEGMENT_COUNT = 6;
 
     /** Removed copies whose space is not yet accounted as garbage. Recovery lists them until {@code version} is saved. */
     private static final class Removal {
@@ -103,6 +107,7 @@ final class Reclaimer {
             context.segments().listSegments().stream()
                     .filter(this::needsCompaction)
                     .forEach(context.segments()::markDirty);
+            markSegmentsForMerge();
         }
         Segment active = commits.findActiveSegment();
         if (active != null && active.getGarbageBytes() > 0 && mayCleanSegments() && needsSealing(active)) {
@@ -112,6 +117,31 @@ final class Reclaimer {
             isRunning = true;
             pacer.scheduleFirstStep(this::runJob);
         }
+    }
+
+    /** Keeps the largest small segments, half of the limit, so that a merge writes little and is not repeated at each seal. */
+    private void markSegmentsForMerge() {
+        List<Segment> smallSegments = context.segments().listSegments().stream()
+                .filter(this::isSmall)
+                .sorted(Comparator.comparingLong(segment -> -segment.liveBytes))
+                .toList();
+        if (smallSegments.size() <= MAX_SMALL_SEGMENT_COUNT
+                || getCompactionThreshold() > 1
+                || context.space().isLow()) {
+            return;
+        }
+        for (Segment segment : smallSegments.subList(MAX_SMALL_SEGMENT_COUNT / 2, smallSegments.size())) {
+            segment.needsMerge = true;
+            context.segments().markDirty(segment);
+        }
+    }
+
+    private boolean isSmall(Segment segment) {
+        return segment.isSealed
+                && !segment.hasUnreadPages
+                && segment.liveBytes > 0
+                && segment.liveBytes < context.options().segmentBytes() / 4
+                && segment.liveCount < ActiveSegment.MAX_RECORD_COUNT / 4;
     }
 
     private void addRemoval(IntFunction<@Nullable Copy> copies, int length, long byteCount, Runnable onDone) {

@@ -106,7 +106,7 @@ final class Recovery {
 
         IndexBuilder.Result built = builder.build(copy -> {
             if (!copy.hasOwnFile()) {
-                getSegment(copy).liveBytes += copy.getDiskBytes();
+                getSegment(copy).addLiveRecord(copy.getDiskBytes());
             }
         });
         for (Segment segment : segments.listSegments()) {

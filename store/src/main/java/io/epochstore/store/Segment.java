@@ -9,6 +9,12 @@ final class Segment {
     /** The bytes of the records that are indexed, or whose removal the reclaimer has not yet seen to be durable. */
     long liveBytes;
 
+    /** The number of those records. */
+    int liveCount;
+
+    /** Whether its next cleanup moves the live records whatever its garbage, to lower the number of segments. */
+    boolean needsMerge;
+
     /** Whether appends to it and the write of its summary have ended. */
     boolean isSealed;
 
@@ -17,6 +23,16 @@ final class Segment {
 
     Segment(int id) {
         this.id = id;
+    }
+
+    void addLiveRecord(long recordBytes) {
+        liveBytes += recordBytes;
+        liveCount++;
+    }
+
+    void removeLiveRecord(long recordBytes) {
+        liveBytes -= recordBytes;
+        liveCount--;
     }
 
     long getAllocatedBytes() {

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reclaims the garbage in one sealed segment. It punches holes between the live records, unless that would leave more
- * garbage than the threshold; then it moves them to the active segment, which leaves this one to be deleted.
+ * garbage than the threshold, or the segment needs a merge; then it moves them to the active segment, which leaves this
+ * one to be deleted.
  */
 final class SegmentCleanup {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCleanup.class);
@@ -38,6 +39,7 @@ final class SegmentCleanup {
     private final Segment segment;
     private final String fileName;
     private final double compactionThreshold;
+    private final boolean isMerge;
     private final Runnable onDone;
     private final int alignment;
     private final List<Copy> liveCopies = new ArrayList<>();
@@ -62,11 +64,13 @@ final class SegmentCleanup {
         this.segment = segment;
         this.compactionThreshold = compactionThreshold;
         this.onDone = onDone;
+        isMerge = segment.needsMerge;
         fileName = FileNames.formatSegment(segment.id);
         alignment = context.options().reclaimPolicy().holeAlignmentBytes();
     }
 
     void start() {
+        segment.needsMerge = false;
         submitRead(this::loadSummary, summary -> pacer.scheduleStep(0, () -> classifyRecords(summary, 0)));
     }
 
@@ -103,7 +107,7 @@ final class SegmentCleanup {
             return;
         }
         addGap(segment.sizeBytes);
-        if (exceedsThreshold(holeBytes)) {
+        if (isMerge || exceedsThreshold(holeBytes)) {
             relocateCopies(0, () -> punchHoles(0));
         } else {
             punchHoles(0);

@@ -56,6 +56,11 @@ final class SegmentHandles {
         }
     }
 
+    /** Called periodically, so that a segment takes a second descriptor only while ranges of it are read. */
+    void closeIdleRangeDescriptors() {
+        handles.values().forEach(handle -> handle.file.closeIdleRangeDescriptor());
+    }
+
     void evictSegment(int segmentId) {
         Handle handle = handles.remove(segmentId);
         if (handle != null) {

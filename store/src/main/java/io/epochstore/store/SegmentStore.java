@@ -483,6 +483,7 @@ public final class SegmentStore implements BlobStore {
                 context.space().setIndexUsage((double) index.getMemoryBytes() / (double) indexLimitBytes);
                 measureFreeSpace();
                 reclaimer.poll();
+                handles.closeIdleRangeDescriptors();
                 scheduleMaintenance();
             }
         });

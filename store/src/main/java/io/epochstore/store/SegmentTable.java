@@ -45,7 +45,7 @@ final class SegmentTable {
 
     void recordGarbage(Copy copy) {
         Segment segment = getSegment(copy.segmentId());
-        segment.liveBytes -= copy.getDiskBytes();
+        segment.removeLiveRecord(copy.getDiskBytes());
         markDirty(segment);
     }
 

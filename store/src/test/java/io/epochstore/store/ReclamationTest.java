@@ -11,6 +11,7 @@ import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -66,6 +67,33 @@ final class ReclamationTest {
         assertThat(fixture.store.getCursor(0, 1)).isEqualTo(LogPosition.START);
         assertThat(blobs).filteredOn(fixture::isReadable).hasSize(340);
         assertThat(fixture.disk.getAllocatedBytes()).isLessThan(initialBytes - 50 * SIZE);
+    }
+
+    @Test
+    void mergesSmallSegmentsAndKeepsLogPositions() {
+        List<TestBlob> blobs = new ArrayList<>();
+        for (int restartCount = 0; restartCount < 12; restartCount++) {
+            blobs.add(fixture.storeBlob(SIZE));
+            fixture.restart();
+        }
+        LogPage expectedLog = fixture.store.readLog(0, LogPosition.START, 1000);
+
+        fixture.runForSeconds(60);
+
+        assertThat(fixture.listFiles(".segment")).hasSize(4);
+        fixture.restartAfterPowerLoss();
+        assertThat(blobs).allMatch(fixture::isReadable);
+        assertThat(fixture.store.readLog(0, LogPosition.START, 1000).entries()).isEqualTo(expectedLog.entries());
+    }
+
+    @Test
+    void doesNotMergeFullSegments() {
+        fixture.storeBlobs(400, SIZE);
+        List<String> expectedFiles = fixture.listFiles(".segment");
+
+        fixture.runForSeconds(60);
+
+        assertThat(fixture.listFiles(".segment")).hasSizeGreaterThan(20).isEqualTo(expectedFiles);
     }
 
     @Test

@@ -42,6 +42,9 @@ public interface DiskFile extends Closeable {
         return null;
     }
 
+    /** Closes the descriptor that ranges use, if none was found since the previous call. Safe on an event loop. */
+    default void closeIdleRangeDescriptor() {}
+
     /** As {@link #read}, but returns false if that would wait for the device or fail. */
     boolean tryReadCached(long position, byte[]... parts);
 

@@ -115,8 +115,10 @@ final class LinuxFile implements DiskFile {
 
     private boolean bypassesCache;
 
-    /** The same file for {@code sendfile}, opened for the first range. */
+    /** The same file for {@code sendfile}, open while ranges are read. */
     private volatile @Nullable SharedChannel sharedChannel;
+
+    private boolean hasRecentRange;
 
     /** The file is in {@code openFiles} until it is closed. */
     LinuxFile(Path path, boolean isWritable, boolean isInMemory, Set<LinuxFile> openFiles) throws IOException {
@@ -273,7 +275,7 @@ final class LinuxFile implements DiskFile {
                 && scratch.structure.get(ValueLayout.JAVA_LONG, CACHED_PAGE_COUNT_OFFSET) >= pageCount;
     }
 
-    private @Nullable FileRange createRange(long position, int length, @Nullable Integer checksum) {
+    private synchronized @Nullable FileRange createRange(long position, int length, @Nullable Integer checksum) {
         try {
             return openSharedChannel().createRange(position, length, checksum);
         } catch (IOException e) {
@@ -281,7 +283,21 @@ final class LinuxFile implements DiskFile {
         }
     }
 
-    private synchronized SharedChannel openSharedChannel() throws IOException {
+    @Override
+    public synchronized void closeIdleRangeDescriptor() {
+        if (!hasRecentRange) {
+            releaseSharedChannel();
+        }
+        hasRecentRange = false;
+    }
+
+    private synchronized void releaseSharedChannel() {
+        ReferenceCountUtil.release(sharedChannel);
+        sharedChannel = null;
+    }
+
+    private SharedChannel openSharedChannel() throws IOException {
+        hasRecentRange = true;
         if (sharedChannel == null) {
             sharedChannel = new SharedChannel(Path.of("/proc/self/fd/" + descriptor));
         }
@@ -413,7 +429,7 @@ final class LinuxFile implements DiskFile {
         if (closing >= 0) {
             descriptor = -1;
             openFiles.remove(this);
-            ReferenceCountUtil.release(sharedChannel);
+            releaseSharedChannel();
             if (directDescriptor >= 0) {
                 LibC.CLOSE.call(directDescriptor, 0, 0, 0, 0);
             }

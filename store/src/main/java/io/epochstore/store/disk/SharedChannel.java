@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A channel that stays open while its file is open or a socket has a range of it to send. */
+/** A channel that stays open while its file holds it or a socket has a range of it to send. */
 final class SharedChannel extends AbstractReferenceCounted {
     private static final Logger LOG = LoggerFactory.getLogger(SharedChannel.class);
     private static final Executor CLOSER = Executors.newCachedThreadPool(

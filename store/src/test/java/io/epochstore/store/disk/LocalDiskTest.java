@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.epochstore.core.FileRange;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.FileNames;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LocalDiskTest {
     @TempDir
     Path directory;
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void releasesIdleRangeDescriptorWithoutBreakingRanges() throws IOException {
+        try (LocalDisk disk = LocalDisk.open(directory)) {
+            Files.write(directory.resolve("data"), new byte[] {7, 8});
+            try (DiskFile file = disk.openFile("data")) {
+                FileRange first = file.findCachedRange(0, new byte[0], 2);
+                assumeTrue(first != null, "the file system has no non-blocking reads");
+                Objects.requireNonNull(first);
+
+                file.closeIdleRangeDescriptor();
+                assertThat(first.channelReferences().refCnt()).isEqualTo(2);
+                file.closeIdleRangeDescriptor();
+                assertThat(first.channelReferences().refCnt()).isOne();
+
+                FileRange second = Objects.requireNonNull(file.findCachedRange(0, new byte[0], 2));
+                for (FileRange range : List.of(first, second)) {
+                    ByteBuffer content = ByteBuffer.allocate(2);
+                    range.channel().read(content, 0);
+                    assertThat(content.array()).containsExactly(7, 8);
+                    range.channelReferences().release();
+                }
+            }
+        }
+    }
 
     @Test
     void readsUnalignedRangesPastTheCache() throws IOException {
