@@ -17,3 +17,4 @@ overloaded CPUs. The limit is now 2.5 s for such a check. That has no test of it
 0.2.0 ignore the flag, so lookups without the majority miss during the upgrade.
 
 **Test.** `EpochLeaseTest.verifiesCopiesOfAnySizeWithoutALeaseOnlyForACheckThatPermitsIt`. `bin/reproduce action-cache-misses-without-ledger` shows it on real processes.
+The module test fails if either half of the fix is reverted: the optional lease, or the reads of large copies.

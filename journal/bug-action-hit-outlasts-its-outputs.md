@@ -10,4 +10,4 @@ Found by reading the fix of `expired-action-checks-sustain-misses`, before any r
 
 **Cost.** One round trip for each 4,096 outputs of a hit, as in release 0.2.0.
 
-**Test.** `OutputVerifierTest.recentlyVerifiedOutputIsMissingOnceItsCopiesAreGone`.
+**Test.** `OutputVerifierTest.recentlyVerifiedOutputIsMissingOnceItsCopiesAreGone`. Without the lookup in the indexes, it fails.

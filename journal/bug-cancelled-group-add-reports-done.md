@@ -5,4 +5,4 @@
 - **Cause.** A repeat [selected `ACTIVE` nodes](bug-repeated-group-resume-reports-done.md) only for an unfinished operation, and a cancelled one is finished.
 - **Fix.** It also selects those of a cancelled operation of the same type, unless a later one is done.
 - **Cost.** `node add --all-pending` continues any cancelled add. An operation that `operation list` no longer shows is continued only by the node's name.
-- **Test.** `HostCommandsTest.repeatForAHostContinuesACancelledOperation`, and `bin/reproduce cancelled-group-add-reports-done`.
+- **Test.** `HostCommandsTest.repeatForAHostContinuesACancelledOperation`, and `bin/reproduce cancelled-group-add-reports-done`. With the fix reverted, the module test fails.

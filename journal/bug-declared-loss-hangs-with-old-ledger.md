@@ -13,3 +13,4 @@ blobs that both remaining members have too. Omitting it always would bring back 
 That leader cannot be changed.
 
 **Test.** `CoverRuleTest.version2OmitsAnAbsentFormerHolderOnlyWhileTwoMembersRemain`, and `bin/reproduce declared-loss-hangs-with-old-ledger`.
+The unit test fails if an absent former holder is never omitted, and also if it always is.

@@ -11,4 +11,4 @@
 **Cost.** The operator must start or declare such a node too. Nodes and clients of this release apply it without a commit.
 
 **Test.** `CoverRuleTest.declaredLossNeedsTheFormerHoldersThatAreNotDeclared`. `bin/reproduce declared-loss-skips-drained-holder` shows it
-on real processes.
+on real processes. With the fix reverted, the unit test fails.

@@ -7,4 +7,4 @@
 - **Fix.** `CoverRule` omits a member that is not live on the same conditions. This trades nothing: `FAILED` only says that time has passed, and
   the rule never took it for evidence. The set from before the failure still needs a node that has synced past it.
 - **Cost.** Needs cluster version 3, since the ledger's safety checks use the rule.
-- **Test.** `CoverRuleTest.downMemberIsOmittedFromVersion3IfItCannotHoldTheOnlyCopy`.
+- **Test.** `CoverRuleTest.downMemberIsOmittedFromVersion3IfItCannotHoldTheOnlyCopy`. With the fix reverted, it fails.

@@ -7,3 +7,4 @@
   that was left in maintenance; it now fails if no selected node is `ACTIVE`.
 - **Cost.** One more request.
 - **Test.** `HostCommandsTest.repeatForAHostIncludesTheNodesOfTheUnfinishedOperation` and `patchOfAHostThatWasLeftInMaintenanceFails`, and `bin/reproduce repeated-group-resume-reports-done`.
+  Each of the two module tests fails with its part of the fix reverted.

@@ -31,7 +31,7 @@ majority, if all nodes with its mark are silent.
 Three cut-off members answer "absent" under leases that have expired by everyone else's clock.
 
 - **A suspended machine** stops its monotonic clock, but the kernel advances the wall clock when it resumes. A lease now also ends after 2 s
-  of the wall clock (`EpochLeaseTest.losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows`). A step of that clock only costs a read of the
+  of the wall clock (`EpochLeaseTest.losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows`, which fails without that). A step of that clock only costs a read of the
   ledger for each miss, until the next renewal.
 - **If both clocks are slow or stopped** on all three machines, no lease is safe: their state equals that of an earlier moment.
 
