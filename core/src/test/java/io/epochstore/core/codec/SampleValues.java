@@ -113,7 +113,8 @@ final class SampleValues {
 
     private @Nullable Object createComponent(RecordComponent component) {
         if (Codecs.getFirstVersion(component) > version) {
-            return new SampleValues(() -> 0).createComponent(component);
+            // The value that a decoder gives a component which its version lacks.
+            return component.getType() == boolean.class ? false : new SampleValues(() -> 0).createComponent(component);
         }
         return component.getAnnotatedType().isAnnotationPresent(Nullable.class) && drawIndex(3) == 0
                 ? null

@@ -30,15 +30,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class WireFormatTest {
 
-    record Format(Class<?> type, Codec<Object> codec) {
+    record Format(Class<?> type, int version, Codec<Object> codec) {
         @Override
         public String toString() {
-            return type.getSimpleName();
+            return type.getSimpleName() + ", version=" + version;
         }
     }
 
     static List<Format> listFormats() {
-        return listVersionFormats(ProcessVersion.CURRENT.maxVersion());
+        return listVersions()
+                .mapToObj(WireFormatTest::listVersionFormats)
+                .flatMap(List::stream)
+                .toList();
     }
 
     static IntStream listVersions() {
@@ -51,7 +54,7 @@ class WireFormatTest {
                     Codec<Object> codec = Codecs.deriveUntyped(root, version);
                     return SampleValues.listRecordTypes(root).stream()
                             .filter(type -> Codecs.getFirstVersion(type) <= version)
-                            .map(type -> new Format(type, codec));
+                            .map(type -> new Format(type, version, codec));
                 })
                 .toList();
     }
@@ -60,7 +63,7 @@ class WireFormatTest {
     @MethodSource("listFormats")
     void decodesWhatItEncodes(Format format) {
         SplittableRandom random = new SplittableRandom(1);
-        SampleValues samples = new SampleValues(() -> random.nextLong() >> random.nextInt(Long.SIZE));
+        SampleValues samples = new SampleValues(() -> random.nextLong() >> random.nextInt(Long.SIZE), format.version());
         for (int round = 0; round < 30; round++) {
             Object value = samples.createValue(format.type());
 
@@ -73,7 +76,7 @@ class WireFormatTest {
     @ParameterizedTest
     @MethodSource("listFormats")
     void refusesEveryTruncationAndTrailingBytes(Format format) {
-        byte[] bytes = encodeFixedSample(format, ProcessVersion.CURRENT.maxVersion());
+        byte[] bytes = encodeFixedSample(format);
         for (int length = 0; length <= bytes.length + 1; length++) {
             byte[] input = Arrays.copyOf(bytes, length);
             if (length != bytes.length) {
@@ -86,7 +89,7 @@ class WireFormatTest {
     @MethodSource("listFormats")
     void mutatedInputIsRefusedOrDecodesToAnEncodableValue(Format format) {
         SplittableRandom random = new SplittableRandom(2);
-        SampleValues samples = new SampleValues(() -> random.nextInt(1000));
+        SampleValues samples = new SampleValues(() -> random.nextInt(1000), format.version());
         for (int round = 0; round < 2000; round++) {
             byte[] bytes = format.codec().encode(samples.createValue(format.type()));
             random.ints(1 + random.nextInt(4), 0, bytes.length)
@@ -115,8 +118,8 @@ class WireFormatTest {
         Path actualFile = Path.of("target", fileName);
         List<String> lines = new ArrayList<>();
         listVersionFormats(version)
-                .forEach(format ->
-                        lines.add(format + " " + HexFormat.of().formatHex(encodeFixedSample(format, version))));
+                .forEach(format -> lines.add(
+                        format.type().getSimpleName() + " " + HexFormat.of().formatHex(encodeFixedSample(format))));
         Stream.of(ErrorCode.class, Holding.class, NodeState.class, NodeHealth.class)
                 .forEach(type -> lines.add(type.getSimpleName() + " " + SampleValues.listConstants(type, version)));
         Files.write(actualFile, lines);
@@ -127,8 +130,8 @@ class WireFormatTest {
     }
 
     /** Each number is 1 modulo 3, so every collection has one element and no component is null. */
-    private static byte[] encodeFixedSample(Format format, int version) {
+    private static byte[] encodeFixedSample(Format format) {
         Iterator<Long> numbers = Stream.iterate(121L, number -> number + 3).iterator();
-        return format.codec().encode(new SampleValues(numbers::next, version).createValue(format.type()));
+        return format.codec().encode(new SampleValues(numbers::next, format.version()).createValue(format.type()));
     }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve nodes in four racks; node-1, node-5 and node-9 share one. */
 class FailureDetectorTest {
@@ -51,8 +53,11 @@ class FailureDetectorTest {
         assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
     }
 
-    @Test
-    void suspicionFromOneRackIsNotEnough() {
+    /** Successful pings void a suspicion from any number of racks, so only the case without them tests the count. */
+    @ParameterizedTest(name = "canRequestPings={0}")
+    @ValueSource(booleans = {true, false})
+    void suspicionFromOneRackIsNotEnough(boolean canRequestPings) {
+        fixture.canConnect = _ -> canRequestPings;
         fixture.isLinkBlocked = (source, target) -> source.profile.rack().equals("rack-1") && target.equals(node);
         node.reachesLedger = false;
 

@@ -20,12 +20,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A parser of a data directory's files returns what was written, or reports damage. */
 final class FormatFuzzTest {
     private static final int ROUND_COUNT = 2000;
     private static final int SEGMENT_ID = 7;
-    private static final int VERSION = ProcessVersion.CURRENT.maxVersion();
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final SimulatedDisk disk = new SimulatedDisk(random);
@@ -75,15 +76,20 @@ final class FormatFuzzTest {
         });
     }
 
-    @Test
-    void checkpointIsRefusedOrDecodesToAnEncodableValue() {
+    static IntStream listVersions() {
+        return IntStream.rangeClosed(ProcessVersion.CURRENT.minVersion(), ProcessVersion.CURRENT.maxVersion());
+    }
+
+    @ParameterizedTest(name = "version={0}")
+    @MethodSource("listVersions")
+    void checkpointIsRefusedOrDecodesToAnEncodableValue(int version) {
         var cursors = new TreeMap<>(Map.of(1, new LogPosition(2, 300)));
         var partition = new Checkpoint.Partition(3, 10, -5, 2, cursors, List.of(11L, 12L), List.of(13L));
         var declarations = new TreeMap<>(Map.of(copies.getFirst().digest(), 14L));
         var checkpoint =
                 new Checkpoint(4, 500, new TreeMap<>(Map.of(1L, 2L)), 3, 0, List.of(partition), 9, declarations);
 
-        fuzzInput(checkpoint.encode(VERSION), ROUND_COUNT, input -> {
+        fuzzInput(checkpoint.encode(version), ROUND_COUNT, input -> {
             Checkpoint decoded;
             try {
                 decoded = Checkpoint.decode(input);
@@ -91,7 +97,8 @@ final class FormatFuzzTest {
                 assertThat(e.getMessage()).isNotBlank();
                 return;
             }
-            assertThat(Checkpoint.decode(decoded.encode(VERSION))).isEqualTo(decoded);
+            assertThat(Checkpoint.decode(decoded.encode(ProcessVersion.CURRENT.maxVersion())))
+                    .isEqualTo(decoded);
         });
     }
 

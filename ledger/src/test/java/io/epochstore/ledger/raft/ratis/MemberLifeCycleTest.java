@@ -211,7 +211,7 @@ class MemberLifeCycleTest {
     void stepsDownIfItCannotApplyTheFirstEntryOfItsTerm() throws Exception {
         application = new CompletableFuture<>();
         try (RatisReplica replica = startFollower(List.of(member))) {
-            FutureTask<Void> supervision = startSupervisor(replica);
+            FutureTask<Void> supervision = startSupervisor(new RatisSupervisor(replica, client, () -> false));
             try {
                 await().atMost(InMemoryGroup.TIMEOUT).until(() -> replica.getTerm() > TERM + 1);
             } finally {
@@ -395,20 +395,22 @@ class MemberLifeCycleTest {
         return replica;
     }
 
-    private FutureTask<Void> startSupervisor(RatisReplica replica) {
+    private FutureTask<Void> startSupervisor(RatisSupervisor supervisor) {
         FutureTask<Void> supervision = new FutureTask<>(() -> {
-            new RatisSupervisor(replica, client, () -> false).superviseUntilClosed();
+            supervisor.superviseUntilClosed();
             return null;
         });
         Thread.startVirtualThread(supervision);
         return supervision;
     }
 
-    /** Covers several election timeouts. */
+    /** Covers several election timeouts. A removed member exits with status 0, after which nothing starts it again. */
     private void assertKeepsRunning(RatisReplica replica) {
-        FutureTask<Void> supervision = startSupervisor(replica);
+        var supervisor = new RatisSupervisor(replica, client, () -> false);
+        FutureTask<Void> supervision = startSupervisor(supervisor);
         assertThat(supervision).failsWithin(Duration.ofSeconds(2)).withThrowableOfType(TimeoutException.class);
         supervision.cancel(true);
+        assertThat(supervisor.wasRemoved()).isFalse();
     }
 
     private static RaftServer.Division getDivision(RatisReplica replica) {

@@ -94,6 +94,7 @@ class CacheFaultTest {
 
         cluster.startProcesses(List.of("node-2")); // A change needs 2 storage nodes.
         cluster.waitUntilReady(List.of("node-2"));
+        assertThat(countEntryBytes("node-3")).as("bytes before the change").isPositive();
         fixture.getAdminClient().updateSettings(Map.of("cache_size", "0"));
         waitUntilEntryBytesAreAtMost("node-3", 0);
     }

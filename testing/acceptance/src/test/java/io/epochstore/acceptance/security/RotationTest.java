@@ -161,6 +161,11 @@ class RotationTest {
             runCommand(step, "gossip-key");
             updateMachinesInTwoGroups();
         }
+        admin.waitUntil(
+                "the peers to refuse the gossip key of node-4, and so suspect it",
+                TIMEOUT,
+                () -> admin.findNode("node-4").orElseThrow().suspectedBy().size() >= 2);
+        assertThat(admin.findNode("node-4").orElseThrow().health()).isEqualTo(NodeHealth.DOWN);
         stopLoadAndAssertNoErrors();
     }
 

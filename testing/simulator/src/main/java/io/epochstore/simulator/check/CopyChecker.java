@@ -131,8 +131,10 @@ final class CopyChecker implements ClusterListener {
         Assignment assignment = map.getAssignment(map.getPartition(blob.digest));
 
         long holderCount = streamHolders(map, blob).count();
+        // A declared or duplicated node still has its copy, so only the loss of data excuses a missing holder.
+        int excusedCount = diskLossEpochs.isEmpty() ? 0 : blob.faults.size();
         Invariant.TWO_COPIES.require(
-                holderCount + blob.faults.size() >= ReplicaSet.WRITE_QUORUM,
+                holderCount + excusedCount >= ReplicaSet.WRITE_QUORUM,
                 () -> describeHolders(blob, "is not on two named nodes"));
         // A reader may reach exactly the nodes that lack the blob, so this needs no read to find a false "not found".
         Invariant.NO_FALSE_NOT_FOUND.require(
