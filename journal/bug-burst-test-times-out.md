@@ -1,12 +1,26 @@
-# `GatewayOverloadTest.savesEveryUploadOfBurst` failed on a busy machine
+# `GatewayOverloadTest.savesEveryUploadOfBurst` fails on few or busy CPUs (open)
 
-Seen in a CI run of an independent model-run test of the store, and twice in two runs on 3 CPUs.
+Seen in a CI run of an independent model-run test of the store, and in every run on 3 CPUs.
 
-**Cause.** The failure is the client's `HttpConnectTimeoutException`. The test used the HTTP client of the tools, whose 2 s for connecting include the TLS
-handshake. It starts 200 at once, which share the CPUs with the first uploads. `HandshakeThrottle` is not the cause: the test also
-failed alone, with fewer handshakes than the throttle's burst.
+**Cause.** The failure is the client's `HttpConnectTimeoutException`. The test uses the HTTP client of the tools, whose 2 s for connecting include the TLS
+handshake, and starts 200 at once. The time is spent in the test's own JVM. In one run on 3 CPUs, the node's handshake thread used about 0.3 s of CPU time, and the
+JDK client's workers about 22 s. Connections that are established encrypt their uploads in code that is not yet compiled, and delay the handshakes of the others.
+`HandshakeThrottle` is not the cause: the test also fails alone, with fewer handshakes than the throttle's burst.
 
-**Failed attempts.** A client without a connect timeout passed, and so did opening the connections 8 at a time. Independent model-run reviews found both less
-strict: the second no longer tests a burst of handshakes, which once exposed too strict a throttle. Both are undone.
+The same burst from a new JVM without a connect timeout, on the same 3 CPUs as the cluster. Each figure is one run.
+
+| Body | Client's executor | Slowest connection, s | Client's CPU time until then, s |
+|---|---|---|---|
+| 10 bytes | The default | 2.0; 2.4 | 4.1; 4.4 |
+| 10 bytes | 3 threads | 2.3 | 4.4 |
+| 6 MB | The default | 14.7; 14.2 | 45; 39 |
+| 6 MB | 3 threads | 8.2; 9.1 | 18; 17 |
+| 6 MB | 1 thread | 6.4 | 9 |
+
+So the client's handshakes alone take the 2 s, and no change of the server can make the test pass on such CPUs.
+
+**Failed attempts.** A bounded executor in the tools' client is in the table. A client without a connect timeout passed, and so did opening the connections 8 at a time.
+Independent model-run reviews found both less strict: the second no longer tests a burst of handshakes, which once exposed too strict a throttle. Both are undone.
+A longer timeout in the tools' client would relax the test likewise, and delay their failover from a paused member.
 
 **State.** The test is unchanged. It needs CPUs for 200 handshakes in 2 s, and so an otherwise idle machine.
