@@ -15,4 +15,4 @@ Not built: the map lane for clients, which would cost a TLS handshake for each f
 
 With 8 nodes, 30 clients and 20 Mbit/s, from 10 to 40 s after the cluster had settled: before, 497 of 497 PUTs and 1,007 of 3,996 GETs failed. After, none did, and the link carried 0.7 Mbit/s. One run each.
 
-**Tests.** `SaturatedLinkTest.asksForNoFurtherMapWhileOneIsArriving`, `SlowLinkTest`, and `bin/reproduce map-fetches-sustain-overload`, which needs about 8 CPUs. The node's part has no test of its own.
+**Tests.** `SaturatedLinkTest.asksForNoFurtherMapWhileOneIsArriving`, `SlowLinkTest`, and `bin/reproduce map-fetches-sustain-overload`, which needs about 8 CPUs. `SlowMapTransferTest` covers the node's part.

@@ -107,7 +107,7 @@ public abstract class NodeTestBase {
         var node = new StorageNode(
                 new NodeConfig(ScriptedLedger.CLUSTER_ID, profile, ScriptedLedger.MEMBERS),
                 loop,
-                transport,
+                wrapTransport(transport, loop),
                 new ProbeSocket(transport),
                 store,
                 Suspicion.NONE);
@@ -118,6 +118,11 @@ public abstract class NodeTestBase {
         transport.setRequestHandler(node);
         loop.execute(node::start);
         return new TestProcess(loop, store, node);
+    }
+
+    /** Returns the transport through which a node sends its requests. */
+    protected Transport wrapTransport(SimulatedTransport transport, SimulatedLoop loop) {
+        return transport;
     }
 
     protected long replaceNode0WithNode3(List<Integer> deferredNodeIds) {
