@@ -1,6 +1,11 @@
 package io.epochstore.client;
 
+import io.epochstore.core.codec.Codecs;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.message.Request;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.security.ClientCredentials;
 import java.io.IOException;
@@ -102,11 +107,22 @@ public final class ClientBuilder {
                 ClientConfig.DEFAULT_MAX_CHUNK_COUNT,
                 ClientConfig.DEFAULT_MAX_ARRAY_BYTES / threadCount,
                 null);
+        deriveCodecs();
         AtomicReference<@Nullable UUID> sharedClusterId = new AtomicReference<>(clusterId);
         return new EpochstoreClient(new LoopPool(
                 threadCount,
                 config,
                 loop -> new NettyTransport(loop, clusterId, credentials, localAddress)
                         .shareClusterId(sharedClusterId)));
+    }
+
+    /** In a new JVM on busy CPUs this takes seconds, which must not count toward the first operation's timeout. */
+    private static void deriveCodecs() {
+        ProcessVersion ownVersion = ProcessVersion.CURRENT;
+        for (int version = ownVersion.minVersion(); version <= ownVersion.maxVersion(); version++) {
+            for (Class<?> type : List.of(Request.class, Response.class, ClusterMap.class)) {
+                Codecs.derive(type, version);
+            }
+        }
     }
 }

@@ -40,6 +40,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +95,30 @@ class EpochstoreClientTest {
             assertThat(client.getSize(digest)).isEqualTo(content.length);
             assertThat(client.findMissing(List.of(digest, ABSENT)).missing()).containsExactly(ABSENT);
         });
+    }
+
+    @Test
+    void firstOperationOfAJvmGeneratesNoMessageCodec() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx128m",
+                        "-verbose:class",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        FirstWrite.class.getName(),
+                        "127.0.0.1:" + servers.getFirst().getPort())
+                .redirectErrorStream(true)
+                .start();
+        List<String> lines = process.inputReader().lines().toList();
+
+        assertThat(process.waitFor()).isZero();
+        int markerIndex = IntStream.range(0, lines.size())
+                .filter(index -> lines.get(index).contains(FirstWrite.MARKER))
+                .findFirst()
+                .orElseThrow();
+        var codecPattern = Pattern.compile("io\\.epochstore\\.core\\.(message|map)\\.\\S*Codec/0x");
+        assertThat(lines.subList(0, markerIndex)).anyMatch(codecPattern.asPredicate());
+        assertThat(lines.subList(markerIndex, lines.size())).noneMatch(codecPattern.asPredicate());
     }
 
     @ParameterizedTest
