@@ -25,6 +25,6 @@ epoch that nobody repeats for 5 s, since each write waits a moment for that map.
 **Cost.** A node that is cut off from the ledger's RPC port releases nothing. It stops following the epochs, and so refuses writes, at the
 next change of a setting, the version, a declared digest or a node's address. No version is needed.
 
-**Left.** A false map still misleads a Java client for good, and a cut-off node's sync reports. A peer can falsify those through its log too.
+**Left.** A false map still misleads a Java client [until an operation times out](bug-false-map-misleads-java-client.md), and a cut-off node's sync reports. A peer can falsify those through its log too.
 
 **Test.** `FalseMapTest`.

@@ -217,6 +217,7 @@ abstract class ClientOperation {
         checkTransfers();
         if (getRemainingNanos() <= 0) {
             handleDeadline(getMostSpecificFailure());
+            context.router.recordOperationTimeout();
         } else if (isWaiting()) {
             waitTimer = getRemainingNanos() >= WAIT_CHECK_INTERVAL_NANOS
                     ? context.waitTimers.scheduleTask(this::runTick)

@@ -40,6 +40,7 @@ public final class Router {
     private final RequestBudget retryBudget;
     private final MapHistory history = new MapHistory();
     private final MapFetcher fetcher;
+    private final MapVerifier verifier;
     private final PathMonitor pathMonitor;
     private final Map<Integer, Peer> peersById = new HashMap<>();
     private final Runnable mapListener;
@@ -78,6 +79,7 @@ public final class Router {
         shuffledSeeds = new ArrayList<>(this.seeds);
         Collections.shuffle(shuffledSeeds, loop.getRandom());
         fetcher = new MapFetcher(this, loop, history, createControlBudget());
+        verifier = new MapVerifier(this, loop);
     }
 
     public @Nullable ClusterMap findMap() {
@@ -97,6 +99,13 @@ public final class Router {
     /** Asks some node for a newer map, unless that was done recently. */
     public void refreshMap() {
         fetcher.refreshMap();
+    }
+
+    /** Records that an operation has timed out, which a false map can cause. A gateway's map is verified by its node. */
+    public void recordOperationTimeout() {
+        if (!hasLocalNode()) {
+            verifier.verifyMapIfDue();
+        }
     }
 
     /** Returns why the last request for a map failed, or null if it did not. */
