@@ -51,8 +51,10 @@ final class Backfill {
         }
         Assignment assignment = layout.getAssignment(partition);
         // A receiver that is catching up counts: a backfill would not give a second copy any sooner.
-        List<Integer> receiverIds =
-                streamReceivers(partition).filter(layout::isLive).toList();
+        List<Integer> receiverIds = streamReceivers(partition)
+                .filter(id ->
+                        layout.isLive(id) && (assignment.current().contains(id) || !plan.isGateStalled(partition)))
+                .toList();
         int missingCount = SafetyCheck.MIN_LIVE_COPIES - receiverIds.size();
         IntPredicate isCounted = id -> layout.isLive(id) && !receiverIds.contains(id);
         boolean lacksSecondCopy =
@@ -156,18 +158,21 @@ final class Backfill {
                     return assignment.isDeferred(memberId)
                             && layout.isAvailable(memberId)
                             && !layout.isFull(memberId)
-                            && !(layout.isLive(homeId) && canCatchUp(homeId));
+                            && !(layout.isLive(homeId) && canCatchUp(homeId) && !plan.isGateStalled(partition));
                 })
                 .toArray();
     }
 
-    /** Returns false if no node has space for the partition. A substitute without that space is first replaced. */
+    /** Returns false if no node that can take a slot has space for the partition. A substitute without that space is first replaced. */
     private boolean tryBackfill(int partition, int[] slots) {
         for (int slot : slots) {
             if (layout.canBackfill(partition, layout.getMemberId(partition, slot))) {
                 addBackfill(partition, slot);
                 return true;
             }
+        }
+        if (plan.isGateStalled(partition)) {
+            return false;
         }
         int substituteId = selector.selectSubstitute(partition, slots[0], layout.getPartitionBytes(partition));
         if (substituteId != PartitionRecord.NO_NODE) {

@@ -1,6 +1,7 @@
 package io.epochstore.ledger.planner;
 
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.PartitionRecord;
 import io.epochstore.ledger.state.ReplacementGate;
@@ -33,6 +34,14 @@ final class PlanBuilder {
     boolean isGateOpen(int partition) {
         PartitionRecord record = layout.getState().partitionRecords().get(partition);
         return ReplacementGate.isOpen(layout.getState().map(), record, adoptedEpochs);
+    }
+
+    /** Whether the gate is closed and none of its members responds, so that no replacement can be expected, not even a return. */
+    boolean isGateStalled(int partition) {
+        ReplicaSet gate = layout.getState().partitionRecords().get(partition).gate();
+        return gate != null
+                && !isGateOpen(partition)
+                && gate.listNodeIds().stream().noneMatch(layout.getObservation()::isResponsive);
     }
 
     boolean isEmpty() {

@@ -46,6 +46,8 @@ final class RepairSchedule {
             RepairSchedule::missWritesOfSubstitutes,
             "a draining node restarts and a peer crashes",
             RepairSchedule::restartDrainingNode,
+            "a home returns while all members of the superseded set are dead",
+            RepairSchedule::returnHomeBehindClosedGate,
             "a substitute of two full homes enters maintenance",
             schedule -> schedule.maintainSubstitute(true),
             "a substitute enters maintenance while no node has space for a backfill",
@@ -139,6 +141,20 @@ final class RepairSchedule {
         homes.getLast().stop(StorageMachine.StopKind.KILL);
         environment.scheduler.runFor(DETECTION_TIME);
         createAudit().awaitCopies();
+    }
+
+    /** No member of the superseded set adopts the second substitution, so P4 keeps the only live holder out of its slot. */
+    private void returnHomeBehindClosedGate() {
+        homes.getLast().stop(StorageMachine.StopKind.KILL);
+        environment.scheduler.runFor(DETECTION_TIME);
+        List<Integer> memberIds = getAssignment().current().listNodeIds();
+        memberIds.forEach(id -> cluster.getMachine(id).stop(StorageMachine.StopKind.KILL));
+        simulation.waitUntil(
+                "the substitute is replaced",
+                TIMEOUT,
+                () -> !getAssignment().current().contains(memberIds.getLast()));
+        homes.getLast().start();
+        auditRepair();
     }
 
     private void maintainSubstitute(boolean hasSpace) {
