@@ -27,7 +27,7 @@ final class ReleaseCheck {
     /** A page ends with the blob that reaches this size. The lowest rate of a throttle verifies it in about a second. */
     private static final long MAX_PAGE_BYTES = 4 << 20;
 
-    /** What a check needs from the {@link Releaser}. */
+    /** What a check needs from the {@link Releaser} or the {@link RetainedBlobForwarder}. */
     interface Owner {
         /** False once a map has cancelled {@code check}. */
         boolean isActive(ReleaseCheck check);
@@ -37,7 +37,8 @@ final class ReleaseCheck {
         /** Starts {@code task} within a concurrency limit. It receives the action that it must run when it has ended. */
         void submitTask(Consumer<Runnable> task);
 
-        void releasePartition(int partition);
+        /** Called once every member has confirmed every blob of {@code partition}. */
+        void completeCheck(int partition);
     }
 
     final int partition;
@@ -108,7 +109,7 @@ final class ReleaseCheck {
         if (needsRestart()) {
             start();
         } else {
-            owner.releasePartition(partition);
+            owner.completeCheck(partition);
         }
     }
 

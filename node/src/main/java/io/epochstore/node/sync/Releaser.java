@@ -36,6 +36,7 @@ final class Releaser implements ReleaseCheck.Owner {
     private final NodeContext context;
     private final LocalView view;
     private final Runnable releaseListener;
+    private final RetainedBlobForwarder retainedBlobForwarder;
     private final Map<Integer, ReleaseCheck> checks = new TreeMap<>();
     private final Deque<Consumer<Runnable>> queuedTasks = new ArrayDeque<>();
     private int activeTaskCount;
@@ -48,6 +49,7 @@ final class Releaser implements ReleaseCheck.Owner {
         this.context = context;
         this.view = context.view();
         this.releaseListener = releaseListener;
+        retainedBlobForwarder = new RetainedBlobForwarder(context, this);
         view.addListener(map -> {
             needsScan = true;
             // A node that was retired while it was unreachable may still hold blobs.
@@ -81,6 +83,7 @@ final class Releaser implements ReleaseCheck.Owner {
     }
 
     private void scanPartitions() {
+        retainedBlobForwarder.scanPartitions();
         for (PartitionUsage usage : context.store().listPartitionUsage()) {
             if (isReleasable(usage.partition()) && !checks.containsKey(usage.partition())) {
                 var check = new ReleaseCheck(context, this, usage.partition());
@@ -153,7 +156,7 @@ final class Releaser implements ReleaseCheck.Owner {
     }
 
     @Override
-    public void releasePartition(int partition) {
+    public void completeCheck(int partition) {
         LOG.debug("releasing partition={} at epoch={}", partition, view.getMapEpoch());
         checks.remove(partition);
         context.store().releasePartition(partition);
