@@ -65,6 +65,11 @@ public final class LedgerFixture {
     public final Set<String> deadNames = new HashSet<>();
 
     public final Map<String, Long> freeBytesByName = new HashMap<>();
+    public final Map<String, Long> usedBytesByName = new HashMap<>();
+
+    /** The partitions that nodes report, by name. A node without an entry reports none. */
+    public final Map<String, NodeContents> contentsByName = new HashMap<>();
+
     public long partitionBytes = 1 << 20;
 
     /** The load on each node. The default is high enough for the smallest waves. */
@@ -248,7 +253,7 @@ public final class LedgerFixture {
         int[] loads = countStoredPartitions();
         NavigableMap<Integer, NodeObservation> nodes = new TreeMap<>();
         for (NodeInfo node : getMap().nodes()) {
-            long usedBytes = loads[node.id()] * partitionBytes;
+            long usedBytes = usedBytesByName.getOrDefault(node.name(), loads[node.id()] * partitionBytes);
             long freeBytes =
                     freeBytesByName.getOrDefault(node.name(), node.profile().capacityBytes() - usedBytes);
             boolean isAlive = !deadNames.contains(node.name());
@@ -275,7 +280,7 @@ public final class LedgerFixture {
                             isAlive,
                             !isAlive,
                             traffic,
-                            NodeContents.UNKNOWN,
+                            contentsByName.getOrDefault(node.name(), NodeContents.UNKNOWN),
                             Reachability.UNTESTED));
         }
         long[] sizes = new long[getMap().getPartitionCount()];

@@ -37,6 +37,7 @@ public final class Layout {
     private final int[] incomingCounts;
     private final int[] originCounts;
     private final long[] freeBytes;
+    private final long[] releasableBytes;
     private final BitSet liveIds = new BitSet();
     private final BitSet silentIds = new BitSet();
     private final BitSet possibleHomeIds = new BitSet();
@@ -62,6 +63,7 @@ public final class Layout {
         incomingCounts = new int[size];
         originCounts = new int[size];
         freeBytes = new long[size];
+        releasableBytes = new long[size];
         for (NodeInfo node : map.nodes()) {
             NodeObservation observed = observation.getNode(node.id());
             freeBytes[node.id()] = observed.getStatistics().freeBytes();
@@ -95,6 +97,9 @@ public final class Layout {
             if (isIncoming(assignment, memberId)) {
                 addIncoming(partition, memberId);
             }
+        }
+        for (int holderId : assignment.formerHolderIds()) {
+            releasableBytes[holderId] += getReleasableBytes(partition, holderId);
         }
     }
 
@@ -149,8 +154,48 @@ public final class Layout {
                 || !observation.isResponsive(originId)) {
             return true;
         }
-        return missingBytes < getSpareBytes(originId)
-                && (!oversubscribedIds.get(originId) || getSurplus(originId) <= -1);
+        return isBelowRestoreTarget(originId)
+                && (missingBytes < getSpareBytes(originId)
+                        || (fitsAfterRelease(partition, originId) && hasHeadroom(partition, originId, missingBytes)));
+    }
+
+    /** Returns the slot's origin if it has room for the slot only once it has released partitions, else {@code NO_NODE}. */
+    public int findReleasingOrigin(int partition, int slot) {
+        int originId = findReturnedOrigin(partition, slot);
+        boolean isAwaitingRelease = originId != NO_NODE
+                && !canTakeBack(partition, originId)
+                && isBelowRestoreTarget(originId)
+                && fitsAfterRelease(partition, originId);
+        return isAwaitingRelease ? originId : NO_NODE;
+    }
+
+    private boolean isBelowRestoreTarget(int originId) {
+        return !oversubscribedIds.get(originId) || getSurplus(originId) <= -1;
+    }
+
+    private boolean fitsAfterRelease(int partition, int nodeId) {
+        return getPartitionBytes(partition) < getSpareBytes(nodeId) + releasableBytes[nodeId];
+    }
+
+    /**
+     * Whether the node lacks a smaller fraction of the partition than is free of its space. All such restores together leave about
+     * half of that space free, even if the node releases nothing.
+     */
+    private boolean hasHeadroom(int partition, int nodeId, long missingBytes) {
+        return missingBytes * observation.getNode(nodeId).getStatistics().getUsableBytes()
+                < (double) getPartitionBytes(partition) * freeBytes[nodeId];
+    }
+
+    /** Returns the bytes of the partition that the node deletes as a former holder, or 0 if P10 may keep it waiting. */
+    private long getReleasableBytes(int partition, int nodeId) {
+        Assignment assignment = getAssignment(partition);
+        NodeContents contents = observation.getNode(nodeId).contents();
+        boolean isReleasing = assignment.formerHolderIds().contains(nodeId)
+                && assignment.isSettled()
+                && !contents.damagedPartitions().contains(partition)
+                && assignment.current().listNodeIds().stream()
+                        .allMatch(id -> isLive(id) && observation.isSoundHolder(id, partition) && !lacksSpace(id));
+        return isReleasing ? contents.latestUsage().getByteCount(partition) : 0;
     }
 
     /** Returns the bytes that the node can receive before less than {@link #RESERVE_FRACTION} of its space is free. */
@@ -195,7 +240,7 @@ public final class Layout {
 
     private int getHomeAfterRestore(int partition, int slot) {
         int originId = findReturnedOrigin(partition, slot);
-        return originId != NO_NODE ? originId : getHomeId(partition, slot);
+        return originId != NO_NODE && canTakeBack(partition, originId) ? originId : getHomeId(partition, slot);
     }
 
     private int findReturnedOrigin(int partition, int slot) {
@@ -259,6 +304,7 @@ public final class Layout {
     void addIncoming(int partition, int nodeId) {
         incomingCounts[nodeId]++;
         freeBytes[nodeId] -= Math.max(0, getMissingBytes(partition, nodeId));
+        releasableBytes[nodeId] -= getReleasableBytes(partition, nodeId);
     }
 
     int getHomeCount(int nodeId) {

@@ -217,7 +217,8 @@ public final class OperationProgress {
     private boolean isPendingSlot(int partition, int slot) {
         Assignment assignment = map.getAssignment(partition);
         int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
-        if (filter.containsNode(layout.findRestorableOrigin(partition, slot))) {
+        if (filter.containsNode(layout.findRestorableOrigin(partition, slot))
+                || filter.containsNode(layout.findReleasingOrigin(partition, slot))) {
             return true;
         }
         if (!filter.containsNode(homeId)) {

@@ -104,6 +104,24 @@ class ReplacedDiskTest {
         assertResumeFillsTo(fixture, diskGib, maxLoad);
     }
 
+    @Test
+    void restoreKeepsRacksDistinctIfAnotherOriginHasNoSpace() {
+        LedgerFixture fixture = createCluster(12, 4);
+        fixture.runOperation(OperationType.DRAIN, VICTIM, "node-2");
+        fixture.freeBytesByName.put("node-2", 1L);
+        fixture.submitOperation(OperationType.RESUME, VICTIM, "node-2");
+
+        do {
+            fixture.applyPlan();
+            assertThat(fixture.listMembers())
+                    .allSatisfy(memberIds -> assertThat(memberIds)
+                            .map(id -> fixture.getMap().getNode(id).profile().rack())
+                            .doesNotHaveDuplicates());
+        } while (fixture.syncNodes());
+
+        assertThat(fixture.getLoad(VICTIM)).isPositive();
+    }
+
     private static void assertResumeFillsTo(LedgerFixture fixture, long diskGib, int maxLoad) {
         fixture.submitOperation(OperationType.RESUME, VICTIM);
 
