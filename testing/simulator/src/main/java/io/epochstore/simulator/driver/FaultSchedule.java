@@ -101,10 +101,24 @@ public final class FaultSchedule implements ClusterListener {
                 injector.injectFault(Fault.DROP_REPLICATION, member, durationNanos);
                 workload.startBurst(8, 100);
             }
+            case OLD_DISK_AND_OUTAGE -> disableBothHolders(member, durationNanos);
             case SPLIT_BRAIN -> injector.injectFault(Fault.ISOLATE_REPLICA_SET, member, durationNanos);
             case FORMER_HOLDER -> createFormerHolder(member, durationNanos);
             case FULL_HOMES -> fillHomes();
             default -> {}
+        }
+    }
+
+    private void disableBothHolders(StorageMachine omittedMember, long outageNanos) {
+        cluster.listMachines().forEach(machine -> machine.getDirectory().takeBackup());
+        injector.injectFault(Fault.DROP_REPLICATION, omittedMember, outageNanos);
+        workload.startBurst(8, 100);
+        environment.scheduler.runFor(DRAIN_TIME);
+        List<StorageMachine> holders =
+                environment.pickElements(target.listHoldersOfRarestBlob(), ReplicaSet.WRITE_QUORUM);
+        if (!holders.isEmpty()) {
+            injector.injectFault(Fault.OLD_DISK, holders.getFirst(), environment.drawNanos(100, 1000));
+            injector.injectFault(Fault.KILL_NODE, holders.getLast(), outageNanos);
         }
     }
 

@@ -17,6 +17,8 @@ public enum Mode {
     DISK_LOSS(3, Fault.OLD_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.EMPTY_DISK, Fault.DESTROY_MACHINE),
     /** Blobs have only the two copies that were acknowledged, while nodes stop and get old disks. */
     TWO_COPIES(2, Fault.OLD_DISK, Fault.KILL_NODE, Fault.ISOLATE_NODE),
+    /** One of a blob's two holders gets an old disk, and the other stops for long enough to become {@code FAILED}. */
+    OLD_DISK_AND_OUTAGE(1, Fault.KILL_NODE),
     CORRUPTION(
             3,
             Fault.CORRUPT_COPIES,
