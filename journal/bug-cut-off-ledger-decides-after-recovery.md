@@ -20,9 +20,9 @@ nodes that it does not name.
 | Count only nodes that were known before the silence | With 2 of 3 nodes away, an operator could add none without declaring a loss |
 
 **What no fix can remove.** To a ledger, "all nodes but one are down" and "a recovery runs behind a partition" look the same. Whatever it does
-in the first case, it does in the second: it answers reads as fresh, registers nodes and marks silent ones `DOWN`. No caller is promised
-anything by those epochs, and a recovery from a backup discards the same ones if they precede it. Two nodes that the recovery could not mark
-(named as absent, new, or with an old disk) still let that ledger make changes, unless it also reaches two marked ones.
+in the first case, it does in the second: it marks silent nodes `DOWN`. No caller is promised anything by those epochs, and a recovery from a
+backup discards the same ones if they precede it. [Reads](bug-cut-off-ledger-answers-reads-as-fresh.md) and
+[two nodes without the mark](bug-old-disk-revives-replaced-ledger.md) have their own entries.
 
 **Cost.** A round trip to 4 nodes for each change. While fewer than 2 nodes answer, changes get `NO_QUORUM`. No format changes.
 

@@ -8,6 +8,7 @@
   nothing, and it counts no member that far behind. A recovery marks all nodes but one, and a write or a cover needs two.
 - **Rejected.** A fence in the members needs two marks, and a partition may leave them one. Taking every mark's index for an epoch would stop
   an idle ledger, whose reads add entries but no epochs.
-- **What remains.** Two nodes that the recovery did not mark, such as those named as absent, can still serve under the old ledger.
+- **What remains.** Two nodes that the recovery did not mark, such as those named as absent, can still serve under the old ledger
+  in a cluster of [fewer than 5 nodes](bug-old-disk-revives-replaced-ledger.md).
 - **Cost.** Between a recovery and its first map, existence checks cannot say "saved". No format changes.
 - **Test.** `EpochLeaseTest.givesNoEvidenceUnderALedgerThatARecoveryHasReplaced`, and `bin/reproduce replaced-ledger-confirms-old-epoch`.

@@ -124,7 +124,7 @@ public final class AdminClient implements AutoCloseable {
             throw new AdminException(
                     503,
                     AdminException.NO_QUORUM,
-                    "no reachable member has a majority of the ledger, so the nodes' states are unknown");
+                    "no reachable member has a majority of the ledger and enough storage nodes, so the nodes' states are unknown");
         }
         return response.value();
     }

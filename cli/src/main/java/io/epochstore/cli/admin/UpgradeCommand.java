@@ -81,7 +81,7 @@ public final class UpgradeCommand {
         int clusterVersion = status.clusterVersion();
         String text = "%s\n\nCommitted version: %d".formatted(table.formatRows(), clusterVersion);
         if (status.stale()) {
-            return text + " (stale: the member cannot reach a majority of the ledger)";
+            return text + " (stale: the member cannot reach a majority of the ledger, or enough storage nodes)";
         }
         return commonVersion > clusterVersion
                 ? text + "\nTo end the upgrade, after which no rollback is possible: epochstore upgrade commit "

@@ -43,7 +43,8 @@ public final class Output {
     /** Prints {@code response} as it was received, or else the text of its value. Warns if it is stale. */
     public <T extends Record> void printResponse(AdminResponse<T> response, Function<T, String> formatter) {
         if (response.isStale()) {
-            printProgress("warning: the ledger has no quorum; this is one member's last known state");
+            printProgress(
+                    "warning: the ledger has no quorum, or reaches too few storage nodes; this is one member's last known state");
         }
         printResult(response.document(), () -> formatter.apply(response.value()));
     }

@@ -8,7 +8,7 @@ public record HighWaterMark(long term, long entryTerm, long entryIndex) {
     public static final long INDEXES_PER_EPOCH = 1 << 16;
 
     /** Half of the epochs that a recovery skips. Without one, a log would need 3 billion entries to get this far ahead. */
-    private static final long MIN_RECOVERY_EPOCH_GAP = 50_000;
+    public static final long MIN_RECOVERY_EPOCH_GAP = 50_000;
 
     /** Returns at least the first epoch of the latest recovery that this mark includes. */
     public long getRecoveredEpoch() {

@@ -139,7 +139,7 @@ public final class AdminApi implements AutoCloseable {
         addBlockingRoute(HttpMethod.GET, route.path(), readPolicy, exchange -> {
             RaftMember member = context.member();
             boolean isFresh =
-                    member.hasSeenLeaderWithin(FRESHNESS_TIMEOUT) && member.awaitFreshState(FRESHNESS_TIMEOUT);
+                    member.hasSeenLeaderWithin(FRESHNESS_TIMEOUT) && member.awaitConfirmedState(FRESHNESS_TIMEOUT);
             try {
                 handler.sendResponse(exchange, new Freshness(!isFresh));
             } catch (HttpException e) {

@@ -9,6 +9,7 @@ import io.epochstore.ledger.raft.rpc.MemberRequest;
 import io.epochstore.ledger.raft.rpc.Voter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,21 +37,26 @@ final class FreshReads {
     private final Proposer proposer;
     private final ReplicatedLog log;
     private final MemberClient client;
-    private final BarrierBatcher leaderBarriers = new BarrierBatcher(this::commitLeaderBarrier);
+    private final SupersessionCheck supersession;
+    private final BarrierBatcher<EntryId> leaderBarriers = new BarrierBatcher<>(this::commitLeaderBarrier);
     private volatile @Nullable RemoteBarrier remoteBarrier;
 
-    FreshReads(RatisReplica replica, Proposer proposer, ReplicatedLog log, MemberClient client) {
+    FreshReads(
+            RatisReplica replica,
+            Proposer proposer,
+            ReplicatedLog log,
+            MemberClient client,
+            SupersessionCheck supersession) {
         this.replica = replica;
         this.proposer = proposer;
         this.log = log;
         this.client = client;
+        this.supersession = supersession;
     }
 
     /** See {@link RaftMember#awaitFreshState}. */
     boolean awaitFreshState(Duration timeout) throws InterruptedException {
-        long deadlineNanos = System.nanoTime()
-                + timeout.plus(client.getRoundTrip().multipliedBy(ROUND_TRIPS_PER_READ))
-                        .toNanos();
+        long deadlineNanos = computeDeadlineNanos(timeout);
         for (long remaining = timeout.toNanos(); remaining > 0; remaining = deadlineNanos - System.nanoTime()) {
             try {
                 EntryId barrier = leaderBarriers.commitBarrier().get(remaining, TimeUnit.NANOSECONDS);
@@ -63,6 +69,20 @@ final class FreshReads {
             Thread.sleep(RETRY_INTERVAL);
         }
         return false;
+    }
+
+    /** See {@link RaftMember#awaitConfirmedState}. */
+    boolean awaitConfirmedState(Duration timeout) throws InterruptedException {
+        long deadlineNanos = computeDeadlineNanos(timeout);
+        CompletableFuture<Optional<String>> obstacle = supersession.startCheck();
+        try {
+            return awaitFreshState(timeout)
+                    && obstacle.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                            .isEmpty();
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.debug("the storage nodes have not confirmed this ledger", e);
+            return false;
+        }
     }
 
     /** On the leader, commits the barrier that another member has requested. Blocks. */
@@ -78,6 +98,12 @@ final class FreshReads {
             barrier.entry().completeExceptionally(new IOException("the leader has changed"));
             remoteBarrier = null;
         }
+    }
+
+    private long computeDeadlineNanos(Duration timeout) {
+        return System.nanoTime()
+                + timeout.plus(client.getRoundTrip().multipliedBy(ROUND_TRIPS_PER_READ))
+                        .toNanos();
     }
 
     private CompletableFuture<EntryId> commitLeaderBarrier() {

@@ -32,7 +32,7 @@ final class Proposer {
     private final EpochClaimCheck epochClaims;
     private final SupersessionCheck supersession;
     private final AtomicLong lastCommandIndex = new AtomicLong();
-    private final BarrierBatcher barriers = new BarrierBatcher(
+    private final BarrierBatcher<EntryId> barriers = new BarrierBatcher<>(
             () -> proposeCommand(new Command.Barrier()).thenApply(RatisStateMachine.CommandResult::entry));
 
     /** Of the last checksum that {@link #publishChecksums} has committed. */
@@ -55,6 +55,17 @@ final class Proposer {
 
     /** See {@link RatisReplica#proposeCommand}. Does not block. */
     CompletableFuture<RatisStateMachine.CommandResult> proposeCommand(Command command) {
+        if (!(command instanceof Command.RegisterNodes)) {
+            return appendCommand(command);
+        }
+        return supersession
+                .startRegistrationCheck()
+                .thenCompose(obstacle -> obstacle.isEmpty()
+                        ? appendCommand(command)
+                        : CompletableFuture.failedFuture(new RatisReplica.NotAppendedException(obstacle.get())));
+    }
+
+    private CompletableFuture<RatisStateMachine.CommandResult> appendCommand(Command command) {
         return replica.proposeCommand(command, checksums.findLatestChecksum(), this::findAppendObstacle)
                 .thenApply(result -> {
                     if (!(command instanceof Command.Barrier)) {

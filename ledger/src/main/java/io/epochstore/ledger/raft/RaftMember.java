@@ -130,7 +130,7 @@ public final class RaftMember implements Closeable {
                 mapChecksums,
                 (applied, transition) -> log.deliverEntry(host.getLogListener(), applied, transition));
         admission = new Admission(replica, log, gate, client, witnesses, seeds, supersession, epochClaims);
-        freshReads = new FreshReads(replica, proposer, log, client);
+        freshReads = new FreshReads(replica, proposer, log, client, supersession);
         changer = new MembershipChanger(replica, client);
         versions = new MemberVersions(client);
         supervisor = new RatisSupervisor(replica, client, () -> confirmer.findObstacle() != null);
@@ -241,6 +241,11 @@ public final class RaftMember implements Closeable {
     /** Waits until the listener has every command that was committed before this call. Returns false on timeout. */
     public boolean awaitFreshState(Duration timeout) throws InterruptedException {
         return freshReads.awaitFreshState(timeout);
+    }
+
+    /** As {@link #awaitFreshState}, but false unless the storage nodes also confirm that no recovery has replaced this ledger. */
+    public boolean awaitConfirmedState(Duration timeout) throws InterruptedException {
+        return freshReads.awaitConfirmedState(timeout);
     }
 
     /**

@@ -1,9 +1,11 @@
 package io.epochstore.ledger.raft;
 
-import io.epochstore.core.map.ClusterMap;
+import static io.epochstore.ledger.raft.quorum.SupersessionRule.WITNESS_COUNT;
+
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.Response;
+import io.epochstore.ledger.raft.quorum.SupersessionRule;
 import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
@@ -12,24 +14,29 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the mark of a recovery that has replaced this ledger while it was paused or cut off. A supermajority, and so a sole
  * voter, decides without storing marks, and the nodes no longer report to it. Thread-safe.
  */
 final class SupersessionCheck {
-    /** A later recovery may have missed one node. */
-    private static final int WITNESS_COUNT = 2;
-
+    private static final Logger LOG = LoggerFactory.getLogger(SupersessionCheck.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final RatisReplica replica;
     private final WitnessClient witnesses;
     private final int markedNodeCount;
     private final AtomicLong markedTerm = new AtomicLong();
+    private final BarrierBatcher<Optional<String>> sharedChecks =
+            new BarrierBatcher<>(() -> CompletableFuture.supplyAsync(this::runCheck, Thread::startVirtualThread));
     private volatile @Nullable String missingEvidence;
 
     /** {@code markedNodeCount} nodes stored the mark of the recovery that created this member; 0 if none did. */
@@ -60,31 +67,57 @@ final class SupersessionCheck {
      * Throws {@link IOException} unless enough nodes show that no recovery has preceded this call. Blocks.
      *
      * <p>A ledger cannot tell nodes that are down from a partition behind which they were recovered. So it still records their
-     * health and registers nodes, which promises nothing to anybody, but makes an operator's change only after this check.
+     * health, which promises nothing to anybody, but makes an operator's change only after this check.
      *
      * @param lostNodeNames the nodes whose loss the change declares
      */
     void checkBeforeChange(Collection<String> lostNodeNames) throws IOException {
-        ClusterMap map = replica.getApplied().state().map();
-        if (isRecoveredSoleVoter() || !map.hasPlacement()) {
+        SupersessionRule rule = createRule(lostNodeNames);
+        if (!isRuleRequired(rule)) {
             return;
         }
-        int requiredCount = (int) streamNodes()
-                .filter(node -> !node.isLossDeclared() && !lostNodeNames.contains(node.name()))
-                .limit(WITNESS_COUNT)
-                .count();
-        List<Response.Mark> marks = collectMarks(requiredCount);
+        List<Response.Mark> marks = collectMarks(WITNESS_COUNT, rule::isConfirmedBy);
+        findMarkedTerm(marks).ifPresent(this::raiseMarkedTerm);
         String obstacle = findObstacle();
         if (obstacle != null) {
             throw new IOException(obstacle);
         }
-        long unmarkedCount = marks.size() - countSupersedingMarks(marks);
-        int expectedCount = unmarkedCount < marks.size() ? WITNESS_COUNT : requiredCount;
-        if (unmarkedCount < expectedCount) {
-            throw new IOException(
-                    "%d storage nodes confirm that no recovery has replaced this ledger, expected at least %d; start a node, even a new one, or declare the loss of all silent nodes in one request"
-                            .formatted(unmarkedCount, expectedCount));
+        createRule(lostNodeNames).checkAnswers(marks);
+    }
+
+    /** Completes with the obstacle, if any, of a {@link #checkBeforeChange} that starts after this call. Does not block. */
+    CompletableFuture<Optional<String>> startCheck() {
+        return sharedChecks.commitBarrier();
+    }
+
+    /** As {@link #startCheck}, for a node's new process, which may have lost a recovery's mark. */
+    CompletableFuture<Optional<String>> startRegistrationCheck() {
+        if (!createRule(List.of()).toleratesOldDisk()) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
+        return startCheck().thenApply(obstacle -> {
+            obstacle.ifPresent(cause -> LOG.warn("cannot register a storage node: {}", cause));
+            return obstacle;
+        });
+    }
+
+    private Optional<String> runCheck() {
+        try {
+            checkBeforeChange(List.of());
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private SupersessionRule createRule(Collection<String> lostNodeNames) {
+        return new SupersessionRule(replica.getApplied().state().map(), replica.getTerm(), lostNodeNames);
+    }
+
+    /** A recovered sole voter has {@link #prepareAppend}, and must not need more nodes than its recovery had. */
+    private boolean isRuleRequired(SupersessionRule rule) {
+        return rule.map().hasPlacement()
+                && (!isRecoveredSoleVoter() || (rule.toleratesOldDisk() && markedNodeCount > WITNESS_COUNT));
     }
 
     /** Returns why this member must decide nothing, by the last marks that it has read, or null. */
@@ -111,7 +144,9 @@ final class SupersessionCheck {
 
     private synchronized void readMarks() {
         int nodeCount = (int) streamNodes().filter(WitnessSet::isWitness).count();
-        List<Response.Mark> marks = collectMarks(countRequiredAnswers(nodeCount));
+        int requiredCount = countRequiredAnswers(nodeCount);
+        List<Response.Mark> marks = collectMarks(requiredCount, answers -> answers.size() >= requiredCount);
+        findMarkedTerm(marks).ifPresent(isRecoveredSoleVoter() ? markedTerm::set : this::raiseMarkedTerm);
         try {
             checkAnswerCount(marks, nodeCount);
             missingEvidence = null;
@@ -120,26 +155,34 @@ final class SupersessionCheck {
         }
     }
 
-    /** Reads the marks of {@code count} nodes, and of all if one has a superseding mark. Updates {@link #markedTerm}. */
-    private List<Response.Mark> collectMarks(int count) {
+    /** Reads marks until they are {@code isSufficient}, as {@code count} usually are. One superseding mark makes it read all. */
+    private List<Response.Mark> collectMarks(int count, Predicate<Collection<Response.Mark>> isSufficient) {
         List<LogSummary.Witness> nodes = streamNodes()
                 .sorted(Comparator.comparing((NodeInfo node) -> !node.isLive()))
                 .map(node -> new LogSummary.Witness(node.storeId(), node.endpoint()))
                 .toList();
-        // One node with a false mark must not stop a redundant ledger.
-        int toleratedCount = isRecoveredSoleVoter() ? 0 : 1;
-        List<Response.Mark> marks = witnesses.readFirstMarks(nodes, Math.max(1, count), answers -> {
+        return witnesses.readFirstMarks(nodes, Math.max(1, count), answers -> {
             long supersedingCount = countSupersedingMarks(answers);
-            return supersedingCount == 0 ? answers.size() >= count : supersedingCount > toleratedCount;
+            return supersedingCount == 0 ? isSufficient.test(answers) : supersedingCount > countToleratedMarks();
         });
-        marks.stream()
+    }
+
+    private Optional<Long> findMarkedTerm(List<Response.Mark> marks) {
+        return marks.stream()
                 .map(answer -> answer.mark().entryTerm())
                 .sorted(Comparator.reverseOrder())
-                .skip(toleratedCount)
-                .findFirst()
-                // Later answers may come from nodes that the recovery has missed.
-                .ifPresent(term -> markedTerm.updateAndGet(old -> toleratedCount == 0 ? term : Math.max(old, term)));
-        return marks;
+                .skip(countToleratedMarks())
+                .findFirst();
+    }
+
+    /** Never lowers the term, since later answers may come from nodes that the recovery has missed. */
+    private void raiseMarkedTerm(long term) {
+        markedTerm.accumulateAndGet(term, Math::max);
+    }
+
+    /** One node with a false mark must not stop a redundant ledger. */
+    private int countToleratedMarks() {
+        return isRecoveredSoleVoter() ? 0 : 1;
     }
 
     private long countSupersedingMarks(Collection<Response.Mark> marks) {
@@ -147,7 +190,6 @@ final class SupersessionCheck {
         return marks.stream().filter(answer -> answer.mark().entryTerm() > term).count();
     }
 
-    /** Includes the {@code FAILED} nodes, since a ledger that is cut off gives that health to those that a recovery reaches. */
     private Stream<NodeInfo> streamNodes() {
         return replica.getApplied().state().map().nodes().stream().filter(node -> node.state() != NodeState.RETIRED);
     }

@@ -1,15 +1,18 @@
 package io.epochstore.ledger.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.epochstore.core.message.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.JsonNode;
 
 /** What a running ledger with all of its members decides while a recovery may have replaced it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -25,15 +28,53 @@ class SupersessionTest {
             List<StubNode> nodes = ledger.startPlacedNodes(3);
             nodes.subList(0, 2).forEach(node -> node.setReachable(false));
 
-            assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}");
-            assertRefused(ledger, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1']}");
-            assertThat(ledger.getEpoch(1)).isPositive();
+            assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", 1);
+            assertRefused(ledger, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1']}", 1);
+            for (int member = 1; member <= 3; member++) {
+                JsonNode status =
+                        ledger.sendRequest(member, "GET", "/v1/cluster", "").requireStatus(200);
+                assertThat(status.get("stale").asBoolean()).as("stale").isTrue();
+            }
 
             // The declaration passes this check, and is then refused since the nodes are still UP.
             ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1', 'node-2']}")
                     .requireStatus(409);
             ledger.startNode("node-4");
             ledger.setScrubRate(1, 1);
+            assertThat(ledger.getEpoch(1)).isPositive();
+        }
+    }
+
+    /** A recovery may have missed node-1, and node-2 may have returned with a disk from before its mark. */
+    @Test
+    void countsARestartedNodeOnlyTogetherWithTwoOthers() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startPlacedNodes(5);
+            nodes.subList(2, 5).forEach(node -> node.setReachable(false));
+            ledger.setScrubRate(1, 1);
+
+            nodes.get(1).moveToNewPort();
+            assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '2B'}", 2);
+            await().during(Duration.ofSeconds(2))
+                    .atMost(Duration.ofSeconds(60))
+                    .dontCatchUncaughtExceptions()
+                    .until(() -> !nodes.get(1).isRegistered());
+
+            nodes.get(2).setReachable(true);
+            TestLedger.waitUntil(() -> assertThat(nodes.get(1).isRegistered()).isTrue());
+            nodes.get(2).setReachable(false);
+            ledger.setScrubRate(1, 2);
+        }
+    }
+
+    @Test
+    void countsNoNodeWithAnEpochOfARecoveredLedger() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startPlacedNodes(3);
+            nodes.get(0).setReachable(false);
+            nodes.get(1).setAnsweredEpochOffset(100_000);
+
+            assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", 1);
         }
     }
 
@@ -56,14 +97,14 @@ class SupersessionTest {
         }
     }
 
-    private static void assertRefused(TestLedger ledger, String method, String path, String body) {
+    private static void assertRefused(TestLedger ledger, String method, String path, String body, int nodeCount) {
         TestLedger.waitUntil(() -> {
             TestLedger.Reply reply = ledger.sendRequest(1, method, path, body);
             if (reply.status() < 500) {
                 throw new IllegalStateException("the ledger decided the change, with status=" + reply.status());
             }
             assertThat(reply.requireStatus(503).get("message").asString())
-                    .contains("1 storage nodes confirm that no recovery has replaced this ledger");
+                    .contains(nodeCount + " storage nodes confirm that no recovery has replaced this ledger");
         });
     }
 }

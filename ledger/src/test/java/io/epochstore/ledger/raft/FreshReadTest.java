@@ -45,7 +45,7 @@ class FreshReadTest {
     @Test
     void batchesOnlyTheBarriersThatWereRequestedBeforeTheCommitBegan() {
         List<CompletableFuture<EntryId>> commits = new ArrayList<>();
-        BarrierBatcher batcher = new BarrierBatcher(() -> {
+        BarrierBatcher<EntryId> batcher = new BarrierBatcher<>(() -> {
             commits.add(new CompletableFuture<>());
             return commits.getLast();
         });

@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 public final class RatisReplica implements Closeable {
     /** The command is not in the log, and never will be. */
     public static final class NotAppendedException extends IOException {
-        NotAppendedException(String message) {
+        public NotAppendedException(String message) {
             super(message);
         }
     }

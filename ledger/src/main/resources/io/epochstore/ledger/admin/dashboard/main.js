@@ -81,7 +81,7 @@ function findProblem({ body, errorMessage, expiryTime }) {
   const memberName = clusterSource.body?.ledger.member ?? location.host;
   return body.epoch === null
     ? `${memberName} has not caught up with the ledger since it started`
-    : `${memberName} cannot reach the ledger's majority`;
+    : `${memberName} cannot reach the ledger's majority, or enough storage nodes`;
 }
 
 /** Renders `updatedSource`, and those that have become current or stopped being so. One member serves them all. */
