@@ -71,7 +71,7 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
                     throw new IOException(
                             "only a bare majority of the members answers, and no storage node keeps marks for a new or newly upgraded ledger yet; start another member");
                 }
-                if (!set.isReadQuorum(marks)) {
+                if (!set.isReadQuorum(marks) && !(hasReplacedMachine() && set.isReadQuorumWithEmptyNode(marks))) {
                     throw createMissingMarksException(set, set.getReadQuorum(), "start another member, or the nodes");
                 }
             }
@@ -83,6 +83,21 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
                         set, set.getWriteQuorum(), "start the nodes, or recover the ledger if they are lost");
             }
         }
+    }
+
+    /**
+     * Whether a voter and a witness answer from new directories. They are then the one faulty ledger disk and the one faulty mark,
+     * and all other answers are from intact disks.
+     */
+    private boolean hasReplacedMachine() {
+        List<Voter> voters = bestLog.voterSet().listAllVoters();
+        boolean hasEmptyMember = listVoters(statuses).stream()
+                .anyMatch(member -> !voters.contains(member)
+                        && voters.stream().anyMatch(voter -> voter.address().equals(member.address())));
+        boolean hasEmptyNode = marks.stream()
+                .anyMatch(answer -> bestLog.witnesses().stream()
+                        .noneMatch(witness -> witness.storeId().equals(answer.storeId())));
+        return hasEmptyMember && hasEmptyNode;
     }
 
     private IOException createMissingMarksException(WitnessSet set, int requiredCount, String advice) {

@@ -86,6 +86,11 @@ public record WitnessSet(List<UUID> storeIds, @Since(3) List<Incarnation> readPa
                 || (!readPair.isEmpty() && readPair.stream().allMatch(process -> process.hasAnswered(answers)));
     }
 
+    /** Whether {@code answers} share a node with every write quorum, which suffices if the faulty node is known to be another. */
+    public boolean isReadQuorumWithEmptyNode(Collection<Response.Mark> answers) {
+        return storeIds.size() > SHARED_NODE_COUNT && countResponders(answers) >= getReadQuorum() - 1;
+    }
+
     public long countResponders(Collection<Response.Mark> answers) {
         return storeIds.stream().filter(collectStoreIds(answers)::contains).count();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.LogSummary;
@@ -54,6 +55,25 @@ class AdmissionRuleTest {
     }
 
     @Test
+    void needsOneNodeLessOnlyIfBothAMemberAndANodeAnswerFromEmptyDisks() throws IOException {
+        LogSummary log = createLog(2, 3);
+        List<Voter> voters = VOTER_SET.voters();
+        List<Voter> members = List.of(
+                voters.get(0), voters.get(1), Voter.createUnique(voters.get(2).address()));
+        List<Voter> membersWithNewcomer =
+                List.of(voters.get(0), voters.get(1), Voter.createUnique(new MemberAddress("d", "localhost", 1, 2, 3)));
+        var emptyAnswer = new Response.Mark(new UUID(1, 0), HighWaterMark.NONE, 0);
+        List<Response.Mark> answers =
+                List.of(listAnswers(2).get(0), listAnswers(2).get(1), emptyAnswer);
+
+        assertThat(computeBound(members, log, answers)).isEqualTo(new VotingGate.Bound(4, LAST_ENTRY));
+        assertThatIOException().isThrownBy(() -> computeBound(2, log, answers));
+        assertThatIOException().isThrownBy(() -> computeBound(membersWithNewcomer, log, answers));
+        assertThatIOException().isThrownBy(() -> computeBound(members, log, listAnswers(2)));
+        assertThatIOException().isThrownBy(() -> computeBound(members, log, answers.subList(1, 3)));
+    }
+
+    @Test
     void takesTheTermOfAnElectionThatOnlyAMarkRecords() throws IOException {
         var answer = new Response.Mark(new UUID(0, 0), Decision.createElectionMark(9), 0);
 
@@ -72,8 +92,12 @@ class AdmissionRuleTest {
 
     private static VotingGate.Bound computeBound(int memberCount, LogSummary log, List<Response.Mark> answers)
             throws IOException {
-        List<MemberStatus> statuses = VOTER_SET.voters().stream()
-                .limit(memberCount)
+        return computeBound(VOTER_SET.voters().subList(0, memberCount), log, answers);
+    }
+
+    private static VotingGate.Bound computeBound(List<Voter> members, LogSummary log, List<Response.Mark> answers)
+            throws IOException {
+        List<MemberStatus> statuses = members.stream()
                 .map(voter -> new MemberStatus(
                         voter,
                         UUID.randomUUID(),
@@ -94,7 +118,10 @@ class AdmissionRuleTest {
     private static LogSummary createLog(int clusterVersion, int nodeCount) {
         var set = new WitnessSet(
                 listAnswers(nodeCount).stream().map(Response.Mark::storeId).toList());
-        return new LogSummary(LAST_ENTRY, VOTER_SET, clusterVersion, 1, List.of(set), List.of());
+        List<LogSummary.Witness> witnesses = set.storeIds().stream()
+                .map(storeId -> new LogSummary.Witness(storeId, new Endpoint(storeId.toString(), "localhost", 1)))
+                .toList();
+        return new LogSummary(LAST_ENTRY, VOTER_SET, clusterVersion, 1, List.of(set), witnesses);
     }
 
     private static List<Response.Mark> listAnswers(int count) {
