@@ -21,7 +21,7 @@ def check_replaced_ledger(node_count):
             results = {
                 "change": cluster.send_request("ledger-1", "PATCH", "/v1/settings", change)[0] == 200,
                 "fresh read": cluster.get_json("/v1/cluster", "ledger-1").get("stale") is False,
-                "registration": cluster.is_ready("node-2"),
+                "write": cluster.is_ready("node-2") and cluster.put_blobs("node-2", 16),
             }
             return [name for name, is_served in results.items() if is_served]
 
@@ -50,4 +50,4 @@ def check_replaced_ledger(node_count):
         if poll_until(list_served_requests, 25):
             poll_until(lambda: len(list_served_requests()) == 3, 10)
             report_violation(f"B4, A5: the replaced ledger serves again: {list_served_requests()}")
-        log_event("ok: the replaced ledger accepts no change, calls no answer fresh, and does not register node-2")
+        log_event("ok: the replaced ledger accepts no change, calls no answer fresh, and saves no blob")
