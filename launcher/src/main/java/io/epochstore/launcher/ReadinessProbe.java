@@ -2,6 +2,7 @@ package io.epochstore.launcher;
 
 import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.common.HttpRequests;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -76,8 +78,10 @@ final class ReadinessProbe implements AutoCloseable {
                 .header("Authorization", "Bearer " + manifest.adminToken())
                 .build();
         try {
-            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
-            return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+            HttpResponse<byte[]> response = HttpRequests.sendRequest(httpClient, request);
+            return response.statusCode() == 200
+                    ? Optional.of(new String(response.body(), StandardCharsets.UTF_8))
+                    : Optional.empty();
         } catch (IOException e) {
             return Optional.empty();
         } catch (InterruptedException e) {

@@ -4,6 +4,7 @@ import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.IdempotencyHeaders;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.api.OperatorHeader;
+import io.epochstore.common.HttpRequests;
 import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
@@ -122,7 +123,7 @@ final class FailoverHttpClient implements AutoCloseable {
         }
         HttpResponse<byte[]> response;
         try {
-            response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            response = HttpRequests.sendRequest(httpClient, request.build());
         } catch (IOException e) {
             boolean isUnsent = e instanceof ConnectException
                     || e instanceof HttpConnectTimeoutException

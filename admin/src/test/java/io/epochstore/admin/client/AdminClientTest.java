@@ -3,6 +3,7 @@ package io.epochstore.admin.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.core.map.OperationType;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,15 +119,32 @@ class AdminClientTest {
         }
     }
 
+    @Test
+    @Timeout(60)
+    void failsOverFromAMemberThatFallsSilentInTheBodyOfItsResponse() throws IOException {
+        URI silentMember = startServer(exchange -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        });
+        try (var client = createClient(silentMember, startMember(200, "{'epoch': 9, 'stale': false}"))) {
+            assertThat(client.getStatus().epoch()).isEqualTo(9);
+        }
+    }
+
     private URI startMember(int status, String json, String... headerNames) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
+        return startServer(exchange -> {
             idempotencyKeys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
             List.of(headerNames).forEach(name -> exchange.getResponseHeaders().add(name, "true"));
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });
+    }
+
+    private URI startServer(HttpHandler handler) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", handler);
         server.start();
         members.add(server);
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
