@@ -23,6 +23,9 @@ public final class PrivateFiles {
             throw new ToolException("cannot write %s: it is not a regular file, or a link to one".formatted(file));
         }
         try {
+            if (Files.isSymbolicLink(OutputLinks.resolveLinks(file))) {
+                throw new ToolException("cannot write %s: it names an open descriptor, not a file".formatted(file));
+            }
             Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
             Path directory = Objects.requireNonNull(target.getParent());
             Files.createDirectories(directory);

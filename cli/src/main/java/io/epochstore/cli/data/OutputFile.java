@@ -1,6 +1,7 @@
 package io.epochstore.cli.data;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.common.OutputLinks;
 import io.epochstore.core.Digest;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -13,20 +14,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** Downloads one blob to the path that the user has named, which may be a link, a device or an open descriptor. */
 final class OutputFile {
-    /** The limit of Linux. */
-    private static final int MAX_LINK_COUNT = 40;
-
-    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/proc/\\d+(/task/\\d+)?/fd/\\d+");
-
     private OutputFile() {}
 
     /** Returns the blob's size. Only a regular file is replaced; a link keeps its target, which need not exist. */
     static long downloadBlob(EpochstoreClient client, Digest digest, Path outputPath) throws IOException {
-        Path path = resolveLinks(outputPath);
+        Path path = OutputLinks.resolveLinks(outputPath);
         if (Files.isSymbolicLink(path)) {
             return downloadToDescriptor(client, digest, path);
         }
@@ -38,23 +33,7 @@ final class OutputFile {
 
     /** Whether {@code outputPath} names descriptor 1 of this process, as {@code /dev/stdout} does. */
     static boolean isStdout(Path outputPath) throws IOException {
-        return resolveLinks(outputPath).equals(getDescriptorPath(1));
-    }
-
-    /** Follows symbolic links, but not that of a descriptor. */
-    private static Path resolveLinks(Path outputPath) throws IOException {
-        Path path = outputPath;
-        for (int linkCount = 0; Files.isSymbolicLink(path); linkCount++) {
-            if (linkCount == MAX_LINK_COUNT) {
-                throw new FileSystemException(outputPath.toString(), null, "too many levels of symbolic links");
-            }
-            Path link = path.resolveSibling(".").toRealPath().resolve(path.getFileName());
-            if (DESCRIPTOR_PATH.matcher(link.toString()).matches()) {
-                return link;
-            }
-            path = link.resolveSibling(Files.readSymbolicLink(link));
-        }
-        return path;
+        return OutputLinks.resolveLinks(outputPath).equals(getDescriptorPath(1));
     }
 
     private static Path getDescriptorPath(int descriptor) throws IOException {
