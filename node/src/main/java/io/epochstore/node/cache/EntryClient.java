@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record EntryClient(EventLoop loop, Transport transport, EntryPlacement placement) {
     /** Passes a reader of the value of {@code key} to {@code callback}, or null for a miss. */
     public void lookUpEntry(Digest key, Consumer<@Nullable EntryReader> callback) {
-        new EntryLookup(this, key, callback).start();
+        new EntryLookup(this, key, true, lookup -> callback.accept(lookup.openReader())).start();
     }
 
     /**

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ final class EntryLookup {
 
     private final EntryClient client;
     private final Digest key;
-    private final Consumer<@Nullable EntryReader> callback;
+    private final boolean awaitsConfirmation;
+    private final Consumer<EntryLookup> callback;
 
     /** The responsive nodes, beginning with those that have reported {@link #newest}. */
     private final List<Endpoint> sources = new ArrayList<>();
@@ -52,7 +54,9 @@ final class EntryLookup {
     private EventLoop.@Nullable Timer stragglerTimer;
     private boolean isFinished;
 
-    EntryLookup(EntryClient client, Digest key, Consumer<@Nullable EntryReader> callback) {
+    /** With {@code awaitsConfirmation}, it waits briefly for a second member that has the newest write. */
+    EntryLookup(EntryClient client, Digest key, boolean awaitsConfirmation, Consumer<EntryLookup> callback) {
+        this.awaitsConfirmation = awaitsConfirmation;
         this.client = client;
         this.key = key;
         this.callback = callback;
@@ -105,7 +109,7 @@ final class EntryLookup {
         if (response instanceof Response.Entry entry) {
             recordEntry(source, entry);
         }
-        if (pendingCount == 0 || (hasQuorum() && isConfirmed())) {
+        if (pendingCount == 0 || (hasQuorum() && (!awaitsConfirmation || isConfirmed()))) {
             finish();
         } else if (hasQuorum() && stragglerTimer == null) {
             stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
@@ -152,10 +156,28 @@ final class EntryLookup {
         if (stragglerTimer != null) {
             stragglerTimer.cancel();
         }
+        callback.accept(this);
+    }
+
+    /** Whether a write may have been missed because working nodes have refused to answer. */
+    boolean isRefused() {
+        return refusalCount > 0 && !hasQuorum();
+    }
+
+    /** Returns the highest timestamp that a write of the key may have, stored or evicted, or 0. */
+    long getMaxTimestampMillis() {
+        return Stream.concat(Stream.ofNullable(newest), evictionBounds.stream())
+                .mapToLong(header -> header.id().timestampMillis())
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns a reader of the value, or null for a miss. */
+    @Nullable
+    EntryReader openReader() {
         EntryHeader header = newest;
         if (header == null || header.isTombstone()) {
-            callback.accept(null);
-            return;
+            return null;
         }
         long evictionCount = evictionBounds.stream()
                 .filter(bound -> bound.isNewerThan(header.id()))
@@ -165,8 +187,7 @@ final class EntryLookup {
             deleteCopies(header);
         }
         boolean hasEnoughAnswers = hasQuorum() || (hasFailedMember && refusalCount == 0);
-        callback.accept(
-                hasEnoughAnswers && !mayBeReplaced ? new EntryReader(client, header, inlineValue, sources) : null);
+        return hasEnoughAnswers && !mayBeReplaced ? new EntryReader(client, header, inlineValue, sources) : null;
     }
 
     /** This lookup has marked the copies as used, so they would otherwise outlast the nodes that know of the eviction. */

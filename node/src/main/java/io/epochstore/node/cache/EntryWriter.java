@@ -33,6 +33,9 @@ public final class EntryWriter {
             ErrorCode.UNAVAILABLE,
             "no replica of the key responds, or the cluster version is below " + EntryRequest.FIRST_VERSION);
 
+    private static final Failed LOOKUP_REFUSED =
+            new Failed(ErrorCode.OVERLOADED, "too few replicas of the key have reported its last write");
+
     private final EntryClient client;
     private final long minSize;
     private final boolean isTombstone;
@@ -69,11 +72,29 @@ public final class EntryWriter {
      */
     public void writeChunk(byte[] content, boolean isLast, Consumer<@Nullable Failed> callback) {
         Failed refusal = replicas.isEmpty() ? NO_REPLICA : findSizeExcess(offset + content.length);
-        if (refusal == null) {
-            new ChunkWrite(content, isLast, offset == 0, callback).start();
-        } else {
+        if (refusal != null) {
             callback.accept(refusal);
+        } else if (offset == 0) {
+            new EntryLookup(client, id.key(), false, lookup -> writeFirstChunk(lookup, content, isLast, callback))
+                    .start();
+        } else {
+            new ChunkWrite(content, isLast, false, callback).start();
         }
+    }
+
+    /** Clocks differ, so the write takes a timestamp above every one that a reader could find. */
+    private void writeFirstChunk(
+            EntryLookup lookup, byte[] content, boolean isLast, Consumer<@Nullable Failed> callback) {
+        if (lookup.isRefused()) {
+            callback.accept(LOOKUP_REFUSED);
+            return;
+        }
+        raiseTimestamp(lookup.getMaxTimestampMillis());
+        new ChunkWrite(content, isLast, true, callback).start();
+    }
+
+    private void raiseTimestamp(long earlierMillis) {
+        id = new EntryId(id.key(), Math.max(id.timestampMillis(), earlierMillis + 1), id.nonce());
     }
 
     private final class ChunkWrite {
@@ -139,8 +160,8 @@ public final class EntryWriter {
                 stragglerTimer.cancel();
             }
             if (newerWrite != null && mayRestart) {
-                // The earlier write is of the same millisecond, or its writer's clock is ahead.
-                id = new EntryId(id.key(), newerWrite.id().timestampMillis() + 1, id.nonce());
+                // That write is concurrent, or a failure has hidden it from the lookup.
+                raiseTimestamp(newerWrite.id().timestampMillis());
                 new ChunkWrite(content, isLast, false, callback).start();
                 return;
             }

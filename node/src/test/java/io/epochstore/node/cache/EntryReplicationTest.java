@@ -134,11 +134,37 @@ class EntryReplicationTest {
     }
 
     @Test
+    void replacesAValueWithALaterTimestampThatOnlyFormerMembersHave() {
+        writeValueWithFastClock();
+        publishSet(List.of(), 3, 4, 5);
+        byte[] newValue = createValue(10);
+
+        writeValue(KEY, newValue);
+
+        assertThat(readValue(KEY)).isEqualTo(newValue);
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(readValue(KEY)).isEqualTo(newValue);
+    }
+
+    @Test
+    void replacesAValueWithALaterTimestampThatTwoMembersHaveEvicted() {
+        writeValueWithFastClock();
+        scheduler.runFor(HANDOFF_DURATION);
+        List.of(0, 1).forEach(this::evictEntries);
+        nodes.get(2).loop().pause();
+        byte[] newValue = createValue(10);
+
+        writeValue(KEY, newValue);
+
+        nodes.get(2).loop().resume();
+        publishSet(List.of(), 0, 3, 2);
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(readValue(KEY)).isEqualTo(newValue);
+    }
+
+    @Test
     void replacesAValueWhoseWriterHadAFastClock() {
-        SimulatedLoop gatewayLoop = nodes.get(GATEWAY_ID).loop();
-        gatewayLoop.shiftWallClock(3_600_000);
-        writeValue(KEY, createValue(10));
-        gatewayLoop.shiftWallClock(-3_600_000);
+        writeValueWithFastClock();
         byte[] newValue = createValue(2 * CHUNK_BYTES);
 
         writeValue(KEY, newValue);
@@ -354,6 +380,13 @@ class EntryReplicationTest {
 
         assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(new byte[1], true, callback)))
                 .isNull();
+    }
+
+    private void writeValueWithFastClock() {
+        SimulatedLoop gatewayLoop = nodes.get(GATEWAY_ID).loop();
+        gatewayLoop.shiftWallClock(3_600_000);
+        writeValue(KEY, createValue(10));
+        gatewayLoop.shiftWallClock(-3_600_000);
     }
 
     private void evictEntries(int nodeId) {
