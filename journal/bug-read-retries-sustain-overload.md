@@ -27,6 +27,6 @@ A first version also made reads fail whose only responsive replica was suspected
 
 **Cost.** A client whose reads take over 40 ms, as from a distant site, leaves a paused node after 3 times that mean, and after 3 s if a burst has used up its budget.
 
-**Left.** Failures outlast such a surge by about 20 s. Responses that nodes have written to their sockets cannot be withdrawn, and a read is still repeated after 3 s of silence.
+**Left.** Failures outlasted such a surge by about 20 s; [reads-fail-after-surge](bug-reads-fail-after-surge.md) has the further causes.
 
 **Tests.** `SaturatedLinkTest`, and `bin/reproduce read-retries-sustain-overload`, which needs about 8 CPUs.

@@ -336,13 +336,15 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     /**
      * Asks the nodes that the budgets have kept the read from asking, if its deadline is near. Requests that wait for a working node or
-     * for the link prevent that, so it adds little to an overload. Returns whether it has sent a request.
+     * for the link prevent that, and so does a latency at which the answers would be late. So it adds little to an overload. Returns whether it has sent a request.
      */
     private boolean tryFinalAttempt() {
         long nowNanos = context.loop.readNanos();
         ReplicaAnswers current = answers;
+        long attemptNanos = context.timeoutNanos / FINAL_ATTEMPT_TIMEOUT_DIVISOR;
         if (current == null
-                || getDeadlineNanos() - nowNanos > context.timeoutNanos / FINAL_ATTEMPT_TIMEOUT_DIVISOR
+                || getDeadlineNanos() - nowNanos > attemptNanos
+                || context.duplicateReads.isSlowerThan(attemptNanos / 2)
                 || current.countAnswers(Answer.ABSENT) > 0
                 || !current.hasAskedOnlySilentNodes(SentRequest.MAX_IDLE_NANOS)
                 || pendingReads.stream().anyMatch(read -> read.request.isInTransfer(nowNanos))) {

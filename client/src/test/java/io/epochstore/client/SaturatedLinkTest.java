@@ -62,6 +62,33 @@ class SaturatedLinkTest {
     }
 
     @Test
+    void relayThatAnswersPromptlyHasNoPendingReadRepeated() {
+        delayAllNodes(Duration.ofMillis(60));
+        offerReads(List.of(cluster.client), 10, 3);
+        cluster.replicas.forEach(replica -> replica.override =
+                request -> request instanceof BlobRequest.Relay relay && relay.request() instanceof Request.Ping
+                        ? new Response.Pong(1, 1)
+                        : null);
+        cluster.delayResponses(1, _ -> Duration.ofMillis(2500));
+
+        int requestCount = countRequestsOfBurst(60);
+
+        assertThat(cluster.countRequests(BlobRequest.Relay.class)).isPositive();
+        assertThat(results).hasSize(60).hasOnlyElementsOfType(GetResult.Found.class);
+        assertThat(requestCount).isLessThan(72);
+    }
+
+    @Test
+    void makesNoFinalAttemptWhoseAnswersWouldBeLate() {
+        delayAllNodes(Duration.ofMillis(900));
+        offerReads(List.of(cluster.client), 10, 3);
+        delayAllNodes(Duration.ofSeconds(6));
+
+        // Each read is repeated once, after its request's timeout.
+        assertThat(countRequestsOfBurst(60)).isLessThan(2 * 72);
+    }
+
+    @Test
     void downloadsThatOutlastTheTimeoutFetchLittleTwice() {
         ProtocolClient client = createClientWithMap(0);
         int blobCount = 30;
@@ -88,6 +115,22 @@ class SaturatedLinkTest {
 
         assertThat(result).isInstanceOf(PutResult.Saved.class);
         assertThat(cluster.countRequests(Request.GetMap.class)).isOne();
+    }
+
+    private void delayAllNodes(Duration delay) {
+        cluster.replicas.forEach(replica -> cluster.delayResponses(replica.nodeId, _ -> delay));
+    }
+
+    /** Starts {@code readCount} reads at once on an idle client, and returns the number of their requests. */
+    private int countRequestsOfBurst(int readCount) {
+        cluster.waitUntilIdle();
+        results.clear();
+        cluster.replicas.forEach(replica -> replica.requests.clear());
+        for (int seed = 1; seed <= readCount; seed++) {
+            cluster.client.get(cluster.storeBlob(createContent(-seed, 100), 1, 2, 3), results::add);
+        }
+        cluster.waitUntilIdle();
+        return (int) cluster.countRequests(BlobRequest.ReadInline.class);
     }
 
     /** Starts reads of distinct blobs on schedule, and keeps only the requests and results of that period. */

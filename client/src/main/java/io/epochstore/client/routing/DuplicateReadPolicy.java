@@ -39,6 +39,7 @@ public final class DuplicateReadPolicy {
 
     private final EventLoop loop;
     private long meanLatencyNanos;
+    private long lastLatencyNanos;
     private long lastSampleNanos;
     private int unansweredDuplicateCount;
     private long lastDuplicateNanos;
@@ -55,7 +56,8 @@ public final class DuplicateReadPolicy {
     public void recordSmallRead(long sendNanos) {
         long nowNanos = loop.readNanos();
         long oldNanos = getMeanLatencyNanos();
-        long changeNanos = nowNanos - sendNanos - oldNanos;
+        lastLatencyNanos = nowNanos - sendNanos;
+        long changeNanos = lastLatencyNanos - oldNanos;
         meanLatencyNanos = oldNanos + changeNanos / (changeNanos > 0 ? RISING_SAMPLE_COUNT : FALLING_SAMPLE_COUNT);
         lastSampleNanos = nowNanos;
         unansweredDuplicateCount = 0;
@@ -70,6 +72,11 @@ public final class DuplicateReadPolicy {
         return hasSlowAnswers()
                 || (unansweredDuplicateCount >= MAX_UNANSWERED_DUPLICATES
                         && loop.readNanos() - lastDuplicateNanos < MEAN_EXPIRY_NANOS);
+    }
+
+    /** Whether small reads take over {@code latencyNanos} on average, and the last one shows that the cause persists. */
+    public boolean isSlowerThan(long latencyNanos) {
+        return getMeanLatencyNanos() > latencyNanos && lastLatencyNanos > CONGESTED_LATENCY_NANOS;
     }
 
     /** Returns how long a node may be silent only because the client is congested, or 0. */

@@ -43,7 +43,7 @@ final class PeerPath {
     private final Endpoint endpoint;
 
     /** The head of a circular list of the pending calls, which saves a hash table operation for each. */
-    private final Call pendingCalls = new Call(null, _ -> {});
+    private final Call pendingCalls = new Call(null, false, _ -> {});
 
     private @Nullable Endpoint relay;
     private boolean isWatched;
@@ -83,7 +83,7 @@ final class PeerPath {
         return relay != null;
     }
 
-    /** As {@link Transport#sendRequest}. The request fails with {@code UNREACHABLE} if a relay is selected meanwhile. */
+    /** As {@link Transport#sendRequest}. The request may fail with {@code UNREACHABLE} if a relay is selected meanwhile. */
     void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         if (nodeId == Peer.SEED_ID || !(request instanceof Relayable)) {
             transport.sendRequest(endpoint, lane, request, timeoutNanos, handler);
@@ -92,7 +92,7 @@ final class PeerPath {
         if (!pendingCalls.isLinked()) {
             recordProgress();
         }
-        var call = new Call(checkRelayed() ? relay : null, handler);
+        var call = new Call(checkRelayed() ? relay : null, request instanceof BlobRequest.ReadInline, handler);
         call.insertBefore(pendingCalls);
         watchSilence();
         transmitRequest(call.callRelay, lane, request, timeoutNanos, call);
@@ -191,13 +191,18 @@ final class PeerPath {
         }
     }
 
-    /** Fails the pending calls, so that their operations repeat them on the new path without waiting for a timeout. */
+    /**
+     * Fails the pending calls, so that their operations repeat them on the new path without waiting for a timeout. The small reads of a
+     * congested client stay pending: their responses are probably on their way, and {@link DuplicateReadPolicy} limits their repetition.
+     */
     private void selectRelay(Endpoint newRelay) {
         relay = newRelay;
         observeResponse(newRelay, Response.DONE);
         List<Call> calls = new ArrayList<>();
         for (Call call = pendingCalls.next; !call.equals(pendingCalls); call = call.next) {
-            calls.add(call);
+            if (!call.isSmallRead || monitor.getCongestionDelayNanos() == 0) {
+                calls.add(call);
+            }
         }
         var failure = new Failure(ErrorCode.UNREACHABLE, endpoint + ": answers only through " + newRelay);
         calls.forEach(call -> call.completeCall(failure));
@@ -205,11 +210,13 @@ final class PeerPath {
 
     private final class Call implements Consumer<Response> {
         final @Nullable Endpoint callRelay;
+        final boolean isSmallRead;
         private final Consumer<Response> handler;
         private Call previous = this;
         private Call next = this;
 
-        Call(@Nullable Endpoint callRelay, Consumer<Response> handler) {
+        Call(@Nullable Endpoint callRelay, boolean isSmallRead, Consumer<Response> handler) {
+            this.isSmallRead = isSmallRead;
             this.callRelay = callRelay;
             this.handler = handler;
         }
