@@ -41,8 +41,13 @@ final class HolderSets {
                 continue;
             }
             Response.Inventory inventory = survey.findInventory(node);
-            nodes.add(createIncarnation(node, inventory, map.epoch()));
-            for (int partition : inventory == null ? allPartitions : inventory.partitions()) {
+            List<Integer> heldPartitions = inventory == null ? allPartitions : inventory.partitions();
+            // A lost epoch may have added a pending node. As a drained one, it can be declared lost, retired or
+            // resumed.
+            boolean isPendingHolder = node.state() == NodeState.PENDING && !heldPartitions.isEmpty();
+            nodes.add(createIncarnation(
+                    isPendingHolder ? node.withState(NodeState.DRAINED, map.epoch()) : node, inventory, map.epoch()));
+            for (int partition : heldPartitions) {
                 holderIdsByPartition
                         .computeIfAbsent(partition, _ -> new ArrayList<>())
                         .add(node.id());

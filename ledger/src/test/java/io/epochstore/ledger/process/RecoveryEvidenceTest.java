@@ -72,6 +72,22 @@ class RecoveryEvidenceTest {
                 .allMatch(assignment -> CoverRule.coversAllSets(map, assignment, _ -> true));
     }
 
+    /** The loss of a pending node cannot be declared, so its partitions would never have a cover. */
+    @Test
+    void givesASilentPendingNodeAStateThatPermitsItsDeclaredLoss() throws IOException {
+        cluster.registerNodes(1, 6);
+        startNodes();
+        getNode("node-1").isRegistered = false;
+        stopNode("node-7");
+
+        ClusterMap map = recoverLedger(cluster.getState()).map();
+
+        NodeInfo spare = map.findNode("node-7");
+        assertThat(spare.state()).isEqualTo(NodeState.DRAINED);
+        assertThat(map.assignments())
+                .noneMatch(assignment -> CoverRule.coversAllSets(map, assignment, id -> id != spare.id()));
+    }
+
     @Test
     void keepsThePlacementIfTheMapShowsTheAbsentNodesAsDown() throws IOException {
         cluster.setHealth(NodeHealth.DOWN, "node-1", "node-2");
