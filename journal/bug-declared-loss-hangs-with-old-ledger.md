@@ -10,7 +10,8 @@ An independent model-run test of the store found it before release 0.3.0.
 blobs that both remaining members have too. Omitting it always would bring back the false "not found" until the commit.
 
 **Cost.** With two or more lost members the wait remains, since the drained node may have the last copies, and a leader of 0.2.0 still does not name that node.
-That leader cannot be changed.
+That leader cannot be changed, and the nodes must not stop waiting. Once the members are upgraded, even before the commit, the declaration ends or names the node.
+`bin/reproduce old-ledger-hides-wait-of-declared-loss` shows the rest, and is expected to fail.
 
 **Test.** `CoverRuleTest.version2OmitsAnAbsentFormerHolderOnlyWhileTwoMembersRemain`, and `bin/reproduce declared-loss-hangs-with-old-ledger`.
 The unit test fails if an absent former holder is never omitted, and also if it always is.

@@ -17,4 +17,5 @@
 - **The split of 4 nodes into 2 and 2** still decides nothing with a bare majority. A write quorum of 2 would need a read quorum of all 4 after
   a power loss, so 4 nodes would no longer restart unattended with one machine dead. `even_split_serves_through_wiped_gateway` covers that split.
 - **Test.** `WitnessSetTest` checks all pairs of quorums, and `MemberQuorumTest.readmitsAMemberWithOneOfThreeMachinesDownUnlessANodeHasRestartedToo`
-  the members. `QuorumSimulation` does not model node processes.
+  the members. `QuorumSimulation` does not model node processes. With the writer's rule reverted in `WitnessSet.isWriteQuorum`,
+  `WitnessSetTest` fails at its count of the write quorums.

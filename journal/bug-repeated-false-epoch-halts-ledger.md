@@ -9,4 +9,8 @@ since the heartbeat had an unknown node ID.
 
 **Why it stays.** If all members have old disks, one honest node may be the only one with the lost epochs, and it gives the same answers.
 
+**No rule ends it for good.** The false node can stay silent while the members start, and then answer exactly as that honest node does. A leader could ignore a node that
+has already reported a lower epoch to it while all others refute the claim. That would pass the script, but hold only until the members restart, so it was not built.
+The choice is between a halt that a revocation ends and epochs that are used twice.
+
 **Test.** It is expected to fail: `bin/reproduce repeated-false-epoch-halts-ledger`.

@@ -8,6 +8,7 @@ histories that leave every reachable process in the same state: no rule can answ
 A and B acknowledge a blob that C has missed, and both return with older disks before C has pulled it. The ledger takes no part in a write, so
 nothing records the blob. That state equals a restart of A and B without the write, which must end in "not found" without an operator.
 **No fix can remove this** while two acknowledgments save a blob. With three, one silent node would stop writes, and three old disks would remain.
+`bin/reproduce two-old-disks-answer-not-found` shows it, and is expected to fail.
 
 If A is empty or dead and B is old, the state equals a replaced disk together with a plain restart of B. Refusing that would need a
 `declare_loss` for a single fault. Two *detectable* faults (empty disks, missing records, damage) already give `UNAVAILABLE`.
@@ -22,6 +23,7 @@ What remains is a decision of all members that no answering node has stored: one
 just before a power loss. With the third member silent, that equals a restart of two intact members. **No fix can remove this**, unless a
 ledger with all of its members decides nothing without storage nodes, or a majority never restarts without the rest. The first could not mark
 nodes `DOWN` or start a new cluster; the second would need an operator whenever one machine dies in a power loss.
+`bin/reproduce two-old-ledger-disks-reuse-epoch` shows it, and is expected to fail.
 
 With 5 members, 4 that answer are admitted without a read quorum. Two old disks among them can thus also hide the decision of a bare
 majority, if all nodes with its mark are silent.
@@ -35,6 +37,4 @@ Three cut-off members answer "absent" under leases that have expired by everyone
   ledger for each miss, until the next renewal.
 - **If both clocks are slow or stopped** on all three machines, no lease is safe: their state equals that of an earlier moment.
 
-Only giving up the lease removes the second case: every miss would then need a linearizable read of the ledger. That is possible, and was
-**not built**. It adds a round trip and a majority probe to each miss, which build caches have in most lookups, to guard against three
-simultaneous faults: three frozen machines, a partition that has a client on their side, and a duplicate or falsely declared node.
+The second case is [open, and has a known fix](bug-frozen-replicas-answer-not-found.md).
