@@ -11,7 +11,7 @@ lease is optional. One that has none reads its copies, of any size, and counts t
 been declared, which matters to a caller that will delete its content, and a caller with a hit has none.
 
 The first version kept the check's limit of 0.5 s for starting reads, and a later test saw an action with 30 outputs of 1.2 MB miss in 2 of 4 lookups on
-overloaded CPUs. The limit is now 2.5 s for such a check. That has no test of its own.
+overloaded CPUs. The limit is now 2.5 s for such a check. `EpochLeaseTest.verifiesCopiesWithoutALeaseForUpTo2500Milliseconds` tests it.
 
 **Cost.** A side without the majority can give a hit for outputs that it holds, and that the other side has declared lost, as release 0.2.0 did. Replicas of
 0.2.0 ignore the flag, so lookups without the majority miss during the upgrade.

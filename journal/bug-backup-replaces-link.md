@@ -11,4 +11,4 @@ backup or new credentials could also be gone after a power loss.
 
 **Cost.** One more fsync for each file.
 
-**Test.** `ShellUsageTest.backupKeepsALinkAndRefusesAPipe`. No test covers the sync.
+**Test.** `ShellUsageTest.backupKeepsALinkAndRefusesAPipe`. `PrivateFilesTest` finds the sync in a flight recording; no test cuts the power.

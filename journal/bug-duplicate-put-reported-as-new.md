@@ -6,11 +6,16 @@
 
 **Cause.** "Already saved" needed both of the first two acknowledgments to say "present", and a substitute has no old blobs.
 
-**Fix.** If those two disagree, the client or the forwarding replica waits for the third, until 100 ms after the first. No answer can be exact: a silent replica's copy is unknown, and
-after a longer wait [sync could have spread the write's own copy](already-saved.md).
+**First attempt.** If those two disagree, the client or the forwarding replica waits for the third, until 100 ms after the first. On saturated CPUs the third came later, and 12 of the
+100 PUTs got 201. A longer wait was not built: a paused replica would delay these writes, and they would still get 201.
 
-**Cost.** Only such a write is delayed, by at most 100 ms.
+**Fix.** The wait stays, but the answer no longer depends on it. "Absent" counts only from a member that should have the earlier blobs, by the map (`Assignment.mayLackEarlierBlobs`). So one
+"present" makes the blob "already saved", unless such a member has lacked it.
 
-**Left.** A duplicate that takes longer is still reported as new. On saturated CPUs 12 of the 100 PUTs were, and otherwise none in two runs.
+**Cost.** Such a write is delayed by at most 100 ms. If the third replica is slower than that, a blob with a single copy now gets 200 instead of 201. That copy comes from
+a failed write, a concurrent one, or [a race with sync](already-saved.md).
 
-**Tests.** `WriteTest.thirdMemberDecidesWhetherTheBlobWasSavedIfItAnswersSoon`, and `bin/reproduce duplicate-put-reported-as-new`. The forwarder's part has no test of its own.
+**Left.** If both acknowledgments come from members that lack the earlier blobs, such as two substitutes, the write gets 201. The blob was then on only one current replica.
+
+**Tests.** `WriteTest.reportsADuplicateAsSavedIfOnlyANewMemberLacksItAndTheThirdIsSlow` and `thirdMemberDecidesWhetherTheBlobWasSavedIfItAnswersSoon`, the two `forwarder` tests of the node's
+`DuplicateWriteTest`, and `bin/reproduce duplicate-put-reported-as-new`, with the third replica 25 ms and 150 ms away.

@@ -214,7 +214,7 @@ final class WriteOperation extends ClientOperation {
         if (!isSaved || isReported) {
             return;
         }
-        // A substitute lacks the old blobs, so the third member must tell whether the blob was saved before.
+        // A substitute lacks the old blobs, so the third member can best tell whether the blob was saved before.
         long waitNanos = countAcknowledgments(savedEpoch, true) == 1 && !hasRetried
                 ? firstAcknowledgmentNanos + Limits.MAX_TIE_BREAK_NANOS - context.loop.readNanos()
                 : 0;
@@ -236,10 +236,22 @@ final class WriteOperation extends ClientOperation {
     private void reportSaved() {
         if (isSaved && !isReported) {
             isReported = true;
-            boolean wasAlreadySaved = countAcknowledgments(savedEpoch, true) >= ReplicaSet.WRITE_QUORUM
-                    && !mayHaveFoundOwnCopies(savedEpoch);
+            boolean wasAlreadySaved = wasPresent() && !mayHaveFoundOwnCopies(savedEpoch);
             callback.accept(new PutResult.Saved(digest, source.getSize(), savedEpoch, wasAlreadySaved));
         }
+    }
+
+    /** One copy suffices if the members that lacked the blob may lack any earlier one, so that the third may be slow. */
+    private boolean wasPresent() {
+        int presentCount = countAcknowledgments(savedEpoch, true);
+        Route route = presentCount == 1 ? context.router.findRoute(digest) : null;
+        if (route == null) {
+            return presentCount >= ReplicaSet.WRITE_QUORUM;
+        }
+        return replicas.stream()
+                .filter(replica -> !replica.wasPresent())
+                .allMatch(replica -> route.getAssignment()
+                        .mayLackEarlierBlobs(replica.getPeer().getNodeId()));
     }
 
     /** Before a retry, sync can spread a copy that this write has stored on one member to the two others. */

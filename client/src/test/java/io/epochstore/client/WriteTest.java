@@ -104,7 +104,32 @@ class WriteTest {
         assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, false));
     }
 
-    /** Node 1 lacks the blob, as a substitute does, and node 3 answers last. */
+    @Test
+    void reportsADuplicateAsSavedIfOnlyANewMemberLacksItAndTheThirdIsSlow() {
+        cluster.storeBlob(content, 1, 2, 3);
+        cluster.commitEpoch(4, 2, 3, false);
+        cluster.publishMap(1, 2, 3, 4);
+        cluster.delayResponses(3, _ -> Duration.ofSeconds(3));
+        byte[] newContent = createContent(2, 100);
+
+        assertThat(cluster.put(newContent))
+                .isEqualTo(new PutResult.Saved(Digest.compute(newContent), newContent.length, 2, false));
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, true));
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(110));
+    }
+
+    @Test
+    void reportsTheOnlyCopyOfAFailedWriteAsNewDespiteANewMember() {
+        cluster.storeBlob(content, 2);
+        cluster.commitEpoch(4, 2, 3, false);
+        cluster.publishMap(1, 2, 3, 4);
+        cluster.put(createContent(2, 100)); // The client learns the epoch, so that the next write is no retry.
+        cluster.delayResponses(3, _ -> Duration.ofMillis(50));
+
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, false));
+    }
+
+    /** Node 1 has not synced its third copy yet, and node 3 answers last. */
     @ParameterizedTest
     @CsvSource({"50, true", "3000, false"})
     void thirdMemberDecidesWhetherTheBlobWasSavedIfItAnswersSoon(int delayMillis, boolean expectedAlreadySaved) {

@@ -101,6 +101,36 @@ class DuplicateWriteTest extends NodeTestBase {
     }
 
     @Test
+    void forwarderWaitsForTheThirdMemberIfTheFirstTwoDisagree() {
+        call(0, new Forward(500, new Put(epoch, DIGEST, CONTENT)));
+        waitUntil(() -> holds(0, DIGEST) && holds(1, DIGEST) && holds(2, DIGEST));
+        damageCopy(1, CONTENT, Damage.CORRUPT);
+        loops.get(2).pause();
+
+        List<Response> responses = sendRequest(0, new Forward(500, new Put(epoch, DIGEST, CONTENT)));
+        scheduler.runFor(Duration.ofMillis(50));
+        loops.get(2).resume();
+
+        assertThat(awaitResponse(responses)).isEqualTo(new Response.Saved(epoch, true));
+    }
+
+    @Test
+    void forwarderReportsADuplicateIfOnlyASubstituteLacksItAndTheThirdMemberIsSlow() {
+        call(0, new Forward(500, new Put(epoch, DIGEST, CONTENT)));
+        waitUntil(() -> holds(1, DIGEST) && holds(2, DIGEST));
+        long nextEpoch = replaceNode0WithNode3(List.of(3));
+        loops.get(2).pause();
+        byte[] newContent = "frame-0002".getBytes(UTF_8);
+
+        List<Response> responses = sendRequest(1, new Forward(5000, new Put(nextEpoch, DIGEST, CONTENT)));
+        scheduler.runFor(Duration.ofMillis(200));
+
+        assertThat(responses).containsExactly(new Response.Saved(nextEpoch, true));
+        assertThat(call(1, new Forward(5000, new Put(nextEpoch, Digest.compute(newContent), newContent))))
+                .isEqualTo(new Response.Saved(nextEpoch, false));
+    }
+
+    @Test
     void verificationMayOutlastItsEpochAndIsNotRepeatedInTheNext() {
         uploadLargeBlob(1);
         diskLatency = Duration.ofSeconds(3);

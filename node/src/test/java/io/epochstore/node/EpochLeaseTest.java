@@ -22,6 +22,7 @@ import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.settings.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -220,6 +221,28 @@ class EpochLeaseTest extends NodeTestBase {
                 .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.ACKNOWLEDGED), false));
         assertThat(call(1, new CheckDigests(firstEpoch, digests, true, false)))
                 .isEqualTo(new Holdings(firstEpoch, List.of(Holding.HELD, Holding.HELD), false));
+    }
+
+    /** The disk reads 16 copies at a time, so 64 take over 1 s, and 640 over 10 s. */
+    @Test
+    void verifiesCopiesWithoutALeaseForUpTo2500Milliseconds() {
+        List<Digest> digests = new ArrayList<>();
+        for (int index = 0; index < 640; index++) {
+            byte[] content = ("blob-" + index).getBytes(UTF_8);
+            digests.add(Digest.compute(content));
+            call(1, new Put(firstEpoch, digests.getLast(), content));
+        }
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        scheduler.runFor(LEASE_DURATION);
+        diskLatency = Duration.ofMillis(300);
+        long startNanos = scheduler.readNanos();
+
+        List<Holding> holdings = ((Holdings) call(1, new CheckDigests(firstEpoch, digests, true, true))).holdings();
+
+        assertThat(holdings.subList(0, 64)).containsOnly(Holding.ACKNOWLEDGED);
+        assertThat(holdings).endsWith(Holding.HELD);
+        assertThat(Duration.ofNanos(scheduler.readNanos() - startNanos))
+                .isBetween(Duration.ofMillis(2500), Duration.ofSeconds(3));
     }
 
     /** A blob that was written after {@code fault} is never acknowledged. An earlier one has {@code expectedHolding}. */

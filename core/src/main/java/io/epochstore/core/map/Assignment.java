@@ -63,6 +63,13 @@ public record Assignment(
         return isFullHolder(nodeId) || getRetainedEpoch(nodeId) > 0;
     }
 
+    /** Whether the node has yet to copy blobs that were saved without it, as a substitute or a node with a new disk has. */
+    public boolean mayLackEarlierBlobs(int nodeId) {
+        return previous.stream()
+                .anyMatch(set ->
+                        getSyncedEpoch(nodeId) < set.endEpoch() && !(set.contains(nodeId) && hasEverSynced(nodeId)));
+    }
+
     public boolean isDeferred(int nodeId) {
         return deferredNodeIds.contains(nodeId);
     }

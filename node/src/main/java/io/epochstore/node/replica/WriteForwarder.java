@@ -1,6 +1,7 @@
 package io.epochstore.node.replica;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
@@ -43,7 +44,8 @@ public final class WriteForwarder {
             responder.accept(context.view().createLagFailure(0));
             return;
         }
-        List<NodeInfo> members = map.getAssignment(map.getPartition(write.digest())).current().listNodeIds().stream()
+        Assignment assignment = map.getAssignment(map.getPartition(write.digest()));
+        List<NodeInfo> members = assignment.current().listNodeIds().stream()
                 .map(map::getNode)
                 .filter(NodeInfo::isLive)
                 .toList();
@@ -51,12 +53,12 @@ public final class WriteForwarder {
             responder.accept(context.view().createFailure(ErrorCode.UNAVAILABLE, "too few replicas are live"));
             return;
         }
-        Tally tally = new Tally(members.size(), responder);
+        Tally tally = new Tally(assignment, members.size(), responder);
         int selfId = context.view().getSelf().id();
         for (NodeInfo member : members) {
             // Every acknowledgment is a response on the wire, where the simulator checks it. A chunk has none.
             if (member.id() == selfId && write instanceof StageChunk) {
-                localHandler.handleRequest(write, tally::acceptLocalResponse);
+                localHandler.handleRequest(write, response -> tally.addLocalResponse(selfId, response));
             } else {
                 context.transport()
                         .sendRequest(
@@ -64,38 +66,44 @@ public final class WriteForwarder {
                                 write.getLane(),
                                 write,
                                 TimeUnit.MILLISECONDS.toNanos(Math.clamp(timeoutMillis, 1, MAX_TIMEOUT_MILLIS)),
-                                tally);
+                                response -> tally.addResponse(member.id(), response));
             }
         }
     }
 
     /** Answers at the quorum of acknowledgments, which all have the write's epoch, or else once all members have. */
-    private final class Tally implements Consumer<Response> {
+    private final class Tally {
+        private final Assignment assignment;
         private final Consumer<Response> responder;
         private int pendingCount;
         private int storedCount;
         private int presentCount;
         private long storedEpoch;
         private long firstStoredNanos;
+
+        /** Whether a member that should have the partition's earlier blobs has lacked this one. */
+        private boolean wasAbsentFromHolder;
+
         private boolean isAnswered;
         private Response localResponse = Response.DONE;
         private @Nullable Response failure;
 
-        Tally(int memberCount, Consumer<Response> responder) {
+        Tally(Assignment assignment, int memberCount, Consumer<Response> responder) {
+            this.assignment = assignment;
             this.pendingCount = memberCount;
             this.responder = responder;
         }
 
-        void acceptLocalResponse(Response response) {
+        void addLocalResponse(int nodeId, Response response) {
             localResponse = response;
-            accept(response);
+            addResponse(nodeId, response);
         }
 
-        @Override
-        public void accept(Response response) {
+        void addResponse(int nodeId, Response response) {
             pendingCount--;
             if (response instanceof Response.Stored(long epoch, boolean wasPresent)) {
                 presentCount += wasPresent ? 1 : 0;
+                wasAbsentFromHolder |= !wasPresent && !assignment.mayLackEarlierBlobs(nodeId);
                 storedEpoch = epoch;
                 if (++storedCount == 1) {
                     firstStoredNanos = context.loop().readNanos();
@@ -122,7 +130,8 @@ public final class WriteForwarder {
         private void answerSaved() {
             if (!isAnswered) {
                 isAnswered = true;
-                responder.accept(new Response.Saved(storedEpoch, presentCount >= ReplicaSet.WRITE_QUORUM));
+                boolean wasPresent = presentCount >= (wasAbsentFromHolder ? ReplicaSet.WRITE_QUORUM : 1);
+                responder.accept(new Response.Saved(storedEpoch, wasPresent));
             }
         }
     }
