@@ -35,6 +35,7 @@ import io.epochstore.node.membership.MapAnnouncer;
 import io.epochstore.node.membership.MapWatcher;
 import io.epochstore.node.membership.NodeConfig;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.node.membership.RecentDigests;
 import io.epochstore.node.membership.Registrar;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.Suspicion;
@@ -110,7 +111,7 @@ public final class StorageNode implements RequestHandler {
         this.config = config;
         view = new LocalView(loop);
         view.setMarkSupplier(store::getHighWaterMark);
-        context = new NodeContext(loop, transport, store, view, suspicion);
+        context = new NodeContext(loop, transport, store, view, suspicion, new RecentDigests(loop));
         view.addListener(map -> applyClusterVersion(map, config.version()));
         view.addListener(this::applyMapToStore);
 

@@ -13,6 +13,7 @@ import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.node.membership.RecentDigests;
 import io.epochstore.store.WriteResult;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,7 +61,12 @@ public final class UploadRegistry {
     private final MemoryAccount openUploadAccount = budget.openAccount(Priority.INTERACTIVE);
     private final UploadPacer pacer;
     private final EarlyChunks earlyChunks;
-    private final ExpectedBlobs expectedBlobs;
+
+    /**
+     * The blobs whose content this node has just asked a client for. The other replicas may list such a blob before it arrives
+     * here, and a fetch would then move it twice. A client that never sends the content delays sync only once.
+     */
+    private final RecentDigests expectedBlobs;
 
     /** When any upload last got a grant or wrote a chunk. */
     private long lastProgressNanos;
@@ -72,7 +78,7 @@ public final class UploadRegistry {
         this.pacer = pacer;
         lastWriteNanos = context.loop().readNanos() - STALL_TIMEOUT_NANOS;
         this.earlyChunks = new EarlyChunks(context);
-        this.expectedBlobs = new ExpectedBlobs(context.loop());
+        this.expectedBlobs = new RecentDigests(context.loop());
     }
 
     public void start() {

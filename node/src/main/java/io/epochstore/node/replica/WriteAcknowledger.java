@@ -52,7 +52,9 @@ public final class WriteAcknowledger {
     /** Starts the majority check, and returns the callback for the store's result. */
     Consumer<WriteResult> beginAcknowledgment(
             Digest digest, long epoch, long size, boolean isPresent, Consumer<Response> responder) {
-        var acknowledgment = new Acknowledgment(digest, epoch, size, isPresent, responder);
+        // Within a request's timeout, sync may have brought the copy that this same write has stored on another member.
+        boolean wasPresent = isPresent && !context.syncedBlobs().containsDigest(digest);
+        var acknowledgment = new Acknowledgment(digest, epoch, size, wasPresent, responder);
         diskQueue.recordEntry(acknowledgment.startNanos);
         acknowledgment.checkMajority(acknowledgment.startNanos);
         return acknowledgment;

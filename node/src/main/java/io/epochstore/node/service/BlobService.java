@@ -120,9 +120,17 @@ public final class BlobService {
         Digest digest = Digest.compute(content);
         Failed mismatch = request.findMismatch(digest, content.getLength());
         if (mismatch == null) {
-            BlobWrite.startWrite(this, request, digest, BlobSource.fromPayload(content), callback);
+            startWrite(request, digest, BlobSource.fromPayload(content), callback);
         } else {
             callback.accept(mismatch);
+        }
+    }
+
+    void startWrite(UploadRequest request, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        if (request.epoch() == null) {
+            client.put(digest, source, callback);
+        } else {
+            client.putAtEpoch(request.epoch(), digest, source, callback);
         }
     }
 

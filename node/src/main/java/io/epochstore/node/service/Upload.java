@@ -194,7 +194,7 @@ public final class Upload {
     private void startWrite(Digest digest, long size, Runnable onClosed) {
         var newSource = new UploadSource(buffer, size, onClosed);
         source = newSource;
-        BlobWrite.startWrite(service, request, digest, newSource, result -> {
+        service.startWrite(request, digest, newSource, result -> {
             if (newSource.equals(source)) {
                 handleWriteResult(result);
             }

@@ -93,6 +93,7 @@ final class BatchTransfer {
             countdown.increment();
             route.context().store().appendBlob(blob.digest(), blob.payload(), blobResult -> {
                 if (blobResult == WriteResult.OK) {
+                    route.context().syncedBlobs().renewDigest(blob.digest());
                     route.observer().recordStoredBytes(blob.payload().getLength());
                 } else {
                     result = blobResult;

@@ -82,6 +82,7 @@ final class LargeBlobTransfer {
             } else if (target.isComplete() && !isFinished) {
                 isFinished = true;
                 target.commit(commitResult -> {
+                    route.context().syncedBlobs().renewDigest(entry.digest());
                     route.observer().recordStoredBytes(commitResult == WriteResult.OK ? entry.size() : 0);
                     callback.accept(commitResult);
                 });

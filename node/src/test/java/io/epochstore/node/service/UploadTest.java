@@ -7,6 +7,7 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.testkit.NetworkConditions;
@@ -175,13 +176,24 @@ class UploadTest extends ServiceTestBase {
     }
 
     @Test
-    void reportsDuplicateOnlyIfSyncHadNoTimeToSpreadItsOwnCopy() {
+    void reportsDuplicateAlsoIfTheReplicasAreSlow() {
         assertThat(saveBlob(CONTENT).wasAlreadySaved()).isFalse();
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(saveBlob(CONTENT).wasAlreadySaved()).isTrue();
 
         network.setConditions(NetworkConditions.RELIABLE.withLatency(Duration.ofMillis(100), Duration.ofMillis(110)));
+        assertThat(saveBlob(CONTENT).wasAlreadySaved()).isTrue();
+    }
+
+    /** The replicas see what they would if sync had overtaken the write's requests to two of them. */
+    @Test
+    void reportsNewBlobIfSyncHasJustSpreadItsOnlyCopy() {
+        call(0, new Put(firstEpoch, DIGEST, CONTENT));
+        waitUntil(() -> holds(1, DIGEST) && holds(2, DIGEST));
+
         assertThat(saveBlob(CONTENT).wasAlreadySaved()).isFalse();
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(saveBlob(CONTENT).wasAlreadySaved()).isTrue();
     }
 
     private TestWriter startPut(byte[] content) {
