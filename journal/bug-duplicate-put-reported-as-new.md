@@ -13,6 +13,7 @@ over 100 ms, because sync could have spread the write's own copy by then.
 **Fix.** The wait stays, but the answer no longer depends on it. "Absent" counts only from a member that should have the earlier blobs, by the map (`Assignment.mayLackEarlierBlobs`). So one
 "present" makes the blob "already saved", unless such a member has lacked it. That alone left 46 of 100 PUTs with 201 at a round trip of 300 ms, which showed the gateway's limit. That limit is gone.
 Instead, a replica does not say "present" for a copy that sync has brought within the last 2 s, which is a request's timeout. That also covers the Java client.
+From version 3, a write that is retried within those 2 s, as after a new epoch, no longer says "new" merely because a substitute has stored it.
 
 **Cost.** Such a write is delayed by at most 100 ms. If the third replica is slower than that, a blob with a single copy now gets 200 instead of 201. That copy comes from
 a failed write, a concurrent one, or [a race with sync](already-saved.md). A node remembers its last 4,096 synced digests, in about 0.5 MB. Replicas of release 0.2.0 do not, so

@@ -91,11 +91,17 @@ class WriteTest {
         assertThat(result).isEqualTo(new PutResult.Saved(digest, content.length, 1, false));
     }
 
+    /** Replicas of version 3 deny a synced copy themselves, but only for 2 s. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void reportsANewBlobAsNewIfSyncSpreadsItsFirstCopyBeforeARetry(boolean isFirstAnswerPending) {
+    @CsvSource({"false, 2, 0", "true, 2, 0", "false, 3, 1100", "true, 3, 1100"})
+    void reportsANewBlobAsNewIfSyncSpreadsItsFirstCopyBeforeARetry(
+            boolean isFirstAnswerPending, int clusterVersion, int delayMillis) {
         cluster.commitEpoch(1, 2, 3, true);
+        cluster.setClusterVersion(clusterVersion);
         cluster.publishMap(2, 3);
+        if (delayMillis > 0) {
+            List.of(2, 3).forEach(nodeId -> cluster.delayResponses(nodeId, _ -> Duration.ofMillis(delayMillis)));
+        }
         cluster.storeBlob(content, 2, 3); // As sync would, from the copy that node 1 accepts in epoch 1.
         if (isFirstAnswerPending) {
             cluster.getLoop(1).pause();
@@ -116,6 +122,16 @@ class WriteTest {
                 .isEqualTo(new PutResult.Saved(Digest.compute(newContent), newContent.length, 2, false));
         assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, true));
         assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(110));
+    }
+
+    @Test
+    void reportsADuplicateAsSavedAfterAStaleEpochDespiteANewMember() {
+        cluster.storeBlob(content, 1, 2, 3);
+        cluster.commitEpoch(4, 2, 3, false);
+        cluster.publishMap(1, 2, 3, 4);
+        cluster.delayResponses(3, _ -> Duration.ofMillis(300));
+
+        assertThat(cluster.put(content)).isEqualTo(new PutResult.Saved(digest, content.length, 2, true));
     }
 
     @Test

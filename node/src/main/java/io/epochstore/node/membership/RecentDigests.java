@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
-/** A set whose digests expire after 2 s. It keeps the newest 4,096. */
+/** A set whose digests expire after 2 s, the timeout of a write's request. It keeps the newest 4,096. */
 public final class RecentDigests {
     private static final int MAX_COUNT = 4096;
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
