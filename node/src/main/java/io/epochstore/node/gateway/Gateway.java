@@ -23,6 +23,7 @@ import io.epochstore.node.cache.EntryClient;
 import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ChunkCache;
+import io.epochstore.node.service.DetachableWrites;
 import io.epochstore.node.service.FingerprintTable;
 import io.epochstore.node.service.SharedResources;
 import io.epochstore.node.service.SpoolDirectory;
@@ -82,7 +83,8 @@ public final class Gateway implements AutoCloseable {
                 SpoolDirectory.open(
                         config.spoolDirectory(), () -> entries.usage().get().usedBytes()),
                 startCache(),
-                new FingerprintTable());
+                new FingerprintTable(),
+                new DetachableWrites());
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();

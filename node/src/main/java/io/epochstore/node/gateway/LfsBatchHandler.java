@@ -15,6 +15,7 @@ import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.SavedSizeQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,7 @@ record LfsBatchHandler(
         switch (request.operation()) {
             case "upload" -> {
                 writePolicy.authorizeRequest(exchange);
+                checkNoLongWrite(exchange, digests);
                 planUploads(batch, digests);
             }
             case "download" -> planDownloads(batch, digests);
@@ -123,6 +125,18 @@ record LfsBatchHandler(
 
     private String chooseBaseUrl(Digest digest, String ownUrl) {
         return replicaUrls == null ? ownUrl : Objects.requireNonNullElse(replicaUrls.findBaseUrl(digest), ownUrl);
+    }
+
+    /** Another upload would time out as the first did. Git LFS obeys {@code Retry-After} with this status, for a batch request. */
+    private void checkNoLongWrite(HttpExchange exchange, List<Digest> digests) {
+        Duration delay = LfsKeepAlive.isProxiedLfsClient(exchange) ? service.findRetryDelay(digests) : null;
+        if (delay != null) {
+            exchange.setHeader(HttpHeaderNames.RETRY_AFTER, delay.toSeconds());
+            throw new HttpException(
+                    HttpResponseStatus.TOO_MANY_REQUESTS,
+                    "IN_PROGRESS",
+                    "an object of the batch is still being saved; retry in %d s".formatted(delay.toSeconds()));
+        }
     }
 
     /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */

@@ -17,11 +17,22 @@ final class LfsKeepAlive {
 
     /** Has no effect on other clients. Called on the exchange's loop. */
     static void startKeepAlive(HttpExchange exchange) {
-        String userAgent = exchange.findHeader(HttpHeaderNames.USER_AGENT);
-        if (userAgent != null
-                && userAgent.startsWith("git-lfs/")
-                && PROXY_HEADERS.stream().allMatch(name -> exchange.findHeader(name) == null)) {
+        if (isLfsClient(exchange) && !isProxied(exchange)) {
             exchange.startProcessingResponse(INTERVAL);
         }
+    }
+
+    /** Whether the client is one that cannot be kept waiting, and so disconnects during a long write and repeats its batch request. */
+    static boolean isProxiedLfsClient(HttpExchange exchange) {
+        return isLfsClient(exchange) && isProxied(exchange);
+    }
+
+    private static boolean isLfsClient(HttpExchange exchange) {
+        String userAgent = exchange.findHeader(HttpHeaderNames.USER_AGENT);
+        return userAgent != null && userAgent.startsWith("git-lfs/");
+    }
+
+    private static boolean isProxied(HttpExchange exchange) {
+        return PROXY_HEADERS.stream().anyMatch(name -> exchange.findHeader(name) != null);
     }
 }

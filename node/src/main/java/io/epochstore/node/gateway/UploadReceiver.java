@@ -24,7 +24,10 @@ final class UploadReceiver implements BodyConsumer, Upload.Listener {
     }
 
     void start() {
-        exchange.addCompletionListener(upload::cancel);
+        if (LfsKeepAlive.isProxiedLfsClient(exchange)) {
+            upload.makeDetachable();
+        }
+        exchange.addCompletionListener(upload::detach);
         upload.start();
     }
 

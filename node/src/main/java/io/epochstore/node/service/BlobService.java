@@ -12,6 +12,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class BlobService {
     final SpoolMonitor spoolMonitor;
     final ChunkCache chunks;
     final FingerprintTable fingerprints;
+    final DetachableWrites detachableWrites;
 
     private final long memoryBytes;
     private final MemoryBudget budget;
@@ -58,6 +60,7 @@ public final class BlobService {
         spoolMonitor = new SpoolMonitor(loop);
         chunks = resources.chunks();
         fingerprints = resources.fingerprints();
+        detachableWrites = resources.detachableWrites();
         this.memoryBytes = memoryBytes;
         this.expectsLargeBlobs = expectsLargeBlobs;
         budget = new MemoryBudget(memoryBytes);
@@ -67,6 +70,11 @@ public final class BlobService {
     /** Returns the budget of the transfers, to which the transports on this loop charge their own buffers. */
     public MemoryBudget getBudget() {
         return budget;
+    }
+
+    /** Returns how long to wait for the long {@linkplain Upload#makeDetachable detachable} writes of {@code digests}, or null if there is none. */
+    public @Nullable Duration findRetryDelay(List<Digest> digests) {
+        return detachableWrites.findRetryDelay(digests, loop.readNanos());
     }
 
     /** See {@link ProtocolClient#getSize}. */

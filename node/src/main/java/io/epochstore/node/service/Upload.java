@@ -54,6 +54,8 @@ public final class Upload {
     private final UploadBuffer buffer;
     private State state = State.STARTING;
     private boolean isPaused;
+    private boolean isDetachable;
+    private boolean isDetached;
     private long startNanos;
     private long sizeAtLastTick;
     private EventLoop.Timer timer = () -> {};
@@ -63,6 +65,9 @@ public final class Upload {
 
     /** The result of a streamed write that needed no content. The client gets it only if its content is right. */
     private PutResult.@Nullable Saved earlyResult;
+
+    /** Set once the write is one of the node's {@link DetachableWrites}. */
+    private @Nullable Digest detachableDigest;
 
     Upload(BlobService service, UploadRequest request, Listener listener) {
         this.service = service;
@@ -127,6 +132,19 @@ public final class Upload {
         }
     }
 
+    /** Lets the write survive {@link #detach} once the content is complete and verified, unless another write of the blob does. */
+    public void makeDetachable() {
+        isDetachable = true;
+    }
+
+    /** Calls the listener no more, and cancels the write unless it is detachable. */
+    public void detach() {
+        isDetached = true;
+        if (detachableDigest == null) {
+            cancel();
+        }
+    }
+
     private void beginContent() {
         if (state == State.STARTING) {
             state = State.RECEIVING;
@@ -182,6 +200,9 @@ public final class Upload {
             finish(earlyResult);
         } else {
             state = State.SAVING;
+            if (isDetachable && service.detachableWrites.tryAddWrite(digest, service.loop.readNanos())) {
+                detachableDigest = digest;
+            }
             if (source == null) {
                 startWrite(digest, buffer.getSize(), () -> {});
             }
@@ -205,7 +226,7 @@ public final class Upload {
         if (state == State.SAVING) {
             // The source stays open, since the third copy continues in the background.
             releaseResources();
-            listener.handleResult(result);
+            reportResult(result);
         } else {
             abortWrite();
             earlyResult = result instanceof PutResult.Saved saved ? saved : null;
@@ -223,6 +244,12 @@ public final class Upload {
     private void finish(PutResult result) {
         if (state != State.ENDED) {
             cancel();
+            reportResult(result);
+        }
+    }
+
+    private void reportResult(PutResult result) {
+        if (!isDetached) {
             listener.handleResult(result);
         }
     }
@@ -236,5 +263,8 @@ public final class Upload {
         state = State.ENDED;
         timer.cancel();
         buffer.release();
+        if (detachableDigest != null) {
+            service.detachableWrites.removeWrite(detachableDigest);
+        }
     }
 }

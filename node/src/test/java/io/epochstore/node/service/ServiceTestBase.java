@@ -45,8 +45,8 @@ abstract class ServiceTestBase extends NodeTestBase {
                 new CacheHitCounter(),
                 (digest, size, index, callback) ->
                         loop.execute(() -> protocolClient.readChunk(digest, size, index, callback)));
-        var resources =
-                new SharedResources(SpoolDirectory.open(spoolDirectory, () -> 0), cache, new FingerprintTable());
+        var resources = new SharedResources(
+                SpoolDirectory.open(spoolDirectory, () -> 0), cache, new FingerprintTable(), new DetachableWrites());
         service = new BlobService(loop, protocolClient, resources, MEMORY_BYTES, true);
     }
 

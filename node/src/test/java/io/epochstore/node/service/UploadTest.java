@@ -83,6 +83,42 @@ class UploadTest extends ServiceTestBase {
     }
 
     @Test
+    void savesADetachedUploadAndAsksOthersToWaitMeanwhile() {
+        diskLatency = Duration.ofMillis(800);
+        TestWriter writer = startPut(createContent(80 << 20));
+        writer.upload.makeDetachable();
+        List<Digest> digests = List.of(Digest.compute(writer.content));
+        waitUntil(() -> writer.offset == writer.content.length);
+        scheduler.runFor(Duration.ofSeconds(4));
+        assertThat(service.findRetryDelay(digests)).isNull();
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(service.findRetryDelay(digests)).isBetween(Duration.ofMillis(5500), Duration.ofSeconds(6));
+
+        writer.upload.detach();
+
+        assertThat(service.findRetryDelay(List.of(DIGEST))).isNull();
+        assertThat(scheduler.runUntil(() -> service.findRetryDelay(digests) == null, Duration.ofMinutes(2)))
+                .isTrue();
+        assertThat(IntStream.range(0, nodes.size()).filter(nodeId -> holds(nodeId, digests.getFirst())))
+                .hasSizeGreaterThanOrEqualTo(2);
+        assertThat(writer.result).isNull();
+    }
+
+    @Test
+    void cancelsADetachedUploadWhoseContentIsIncomplete() {
+        TestWriter writer = startPut(createContent(BLOB_BYTES));
+        writer.upload.makeDetachable();
+        writer.interval = SLOW_INTERVAL;
+        scheduler.runFor(Duration.ofSeconds(6));
+
+        writer.upload.detach();
+
+        assertThat(service.findRetryDelay(List.of(Digest.compute(writer.content))))
+                .isNull();
+        waitUntil(() -> service.getBudget().getUsedBytes() == 0);
+    }
+
+    @Test
     void savesOtherUploadsWhileSlowClientsHoldLittleMemory() {
         byte[] content = createContent(BLOB_BYTES);
         List<TestWriter> slowWriters = Stream.generate(
