@@ -23,6 +23,21 @@ A second analysis found no safe fix either, and built none of these:
 | Prove that the blob is unsaved by two members that lack it and have not restarted | Sound, but here both have restarted. One of them may have acknowledged the blob before it was killed, and returned with an old disk |
 | The failed writer withdraws its copy | It needs a new message, and the replica must know that no other write, existence check or pull has relied on that copy. It adds a way to delete intact copies, and does not help if the writer dies |
 
+**No complete fix exists** that never hides the loss of a saved blob. Take a Java client that writes to A and B while C is down, and then exits. In both histories A stores and acknowledges
+the blob, B receives it and sends its majority probe, B loses power before any peer has pulled its log, and a bit flips in A's copy.
+
+| History | Before the power loss | The client |
+|---|---|---|
+| 1 | B's fsync has not ended | reports a failure |
+| 2 | B's disk has ignored the fsync, and B has acknowledged | reports "saved" |
+
+B returns without the blob in both. Its acknowledgment went only to the client, so every node and ledger member has the same disk and has received the same messages. The cluster must therefore
+act alike in both. Health `OK` or "not found", which history 1 asks for, hides a lost blob in history 2. Telling them apart needs a durable record of "saved" on a further node before the client reports
+it, which is a second round of fsyncs for every write.
+
+History 2 has two faulty copies, so the failure model would permit "not found". The cluster reports the loss all the same, because the damaged copy is its only evidence.
+The argument does not exclude two partial fixes, and neither was built: a writer that survives, as the script's gateway does, could mark its copy as unsaved; and the partition could settle while health stays critical.
+
 **Cost.** The partition waits for an operator.
 
 **Test.** `bin/reproduce corrupt-unsaved-write-blocks-partition`, which is expected to fail.
