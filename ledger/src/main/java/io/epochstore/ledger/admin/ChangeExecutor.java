@@ -74,10 +74,7 @@ final class ChangeExecutor {
     byte[] serveChange(byte[] request) {
         Change.Reply reply;
         try {
-            Change change = Change.CODEC.decode(request);
-            reply = change instanceof Change.SubmitOperation operation && operation.isDryRun()
-                    ? executeChange(change)
-                    : executeFencedChange(change);
+            reply = executeFencedChange(Change.CODEC.decode(request));
         } catch (HttpException e) {
             reply = createErrorReply(e);
         } catch (IOException e) {
@@ -140,7 +137,9 @@ final class ChangeExecutor {
             throw AdminErrors.createRejection(RejectionCode.NO_QUORUM, e.getMessage() + "; this attempt has no effect");
         }
         Change.Reply reply = executeChange(change);
-        context.member().markAppliedEntry();
+        if (!(change instanceof Change.SubmitOperation operation && operation.isDryRun())) {
+            context.member().markAppliedEntry();
+        }
         return reply;
     }
 

@@ -30,6 +30,12 @@ class SupersessionTest {
 
             assertRefused(ledger, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}", 1);
             assertRefused(ledger, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1']}", 1);
+            assertRefused(
+                    ledger,
+                    "POST",
+                    "/v1/operations",
+                    "{'type': 'declare_loss', 'nodes': ['node-1'], 'dry_run': true}",
+                    1);
             for (int member = 1; member <= 3; member++) {
                 JsonNode status =
                         ledger.sendRequest(member, "GET", "/v1/cluster", "").requireStatus(200);
@@ -42,6 +48,19 @@ class SupersessionTest {
             ledger.startNode("node-4");
             ledger.setScrubRate(1, 1);
             assertThat(ledger.getEpoch(1)).isPositive();
+        }
+    }
+
+    @Test
+    void doesNotWaitForAPendingNodeWhoseLossCannotBeDeclared() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startPlacedNodes(3);
+            ledger.startNode("node-4").setReachable(false);
+            nodes.subList(0, 2).forEach(node -> node.setReachable(false));
+
+            // The declaration passes the check, and is then refused since the nodes are still UP.
+            ledger.sendChange(1, "POST", "/v1/operations", "{'type': 'declare_loss', 'nodes': ['node-1', 'node-2']}")
+                    .requireStatus(409);
         }
     }
 

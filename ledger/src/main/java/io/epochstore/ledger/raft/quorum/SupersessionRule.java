@@ -54,7 +54,8 @@ public record SupersessionRule(ClusterMap map, long term, Collection<String> los
 
     private long countRequiredConfirmations(Collection<Response.Mark> answers) {
         long count = streamUndeclaredNodes()
-                .filter(node -> !lostNodeNames.contains(node.name()))
+                // The loss of a pending node cannot be declared.
+                .filter(node -> node.state() != NodeState.PENDING && !lostNodeNames.contains(node.name()))
                 .limit(toleratesOldDisk() ? WITNESS_COUNT + 1 : WITNESS_COUNT)
                 .count();
         return listConfirmations(answers).size() < answers.size() ? Math.max(count, WITNESS_COUNT) : count;
