@@ -85,6 +85,7 @@ final class ClientConnection extends FramedConnection {
     private boolean isDraining;
 
     private long lastRequestNanos;
+    private long backlogStartNanos;
     private long firstTimeoutNanos;
     private boolean isSilent;
     private boolean isSilenceExpired;
@@ -256,6 +257,7 @@ final class ClientConnection extends FramedConnection {
         if (closeFailure == null) {
             Failure failure = createFailure(code, message);
             closeFailure = failure;
+            SendBacklog.addBytes(-getUnsentByteCount());
             closeNanos = loop.readNanos();
             backoffNanos = backoff.drawDelayNanos(loop.getRandom(), isInTlsHandshake());
             loop.removeCloseListener(loopCloseListener);
@@ -274,6 +276,21 @@ final class ClientConnection extends FramedConnection {
     @Override
     int getReadAheadBytes(int admittedFrameBytes) {
         return READ_AHEAD_BYTES;
+    }
+
+    @Override
+    void handleUnsentBytesChange(long byteCountChange) {
+        if (closeFailure == null) {
+            SendBacklog.addBytes(byteCountChange);
+        }
+        if (getUnsentByteCount() == byteCountChange) {
+            backlogStartNanos = loop.readNanos();
+        }
+    }
+
+    /** As {@link Transport#isBacklogged}. */
+    boolean isBacklogged() {
+        return !isClosed() && SendBacklog.exceedsShare(getUnsentByteCount(), loop.readNanos() - backlogStartNanos);
     }
 
     @Override

@@ -121,6 +121,13 @@ public final class NettyTransport implements Transport {
         return connection == null ? sendNanos : connection.getProgressNanos(sendNanos);
     }
 
+    @Override
+    public boolean isBacklogged(Endpoint target, Lane lane) {
+        ClientConnection connection =
+                connectionsByLane.getOrDefault(lane, Map.of()).get(target);
+        return connection != null && connection.isBacklogged();
+    }
+
     /** Adopts {@code serverClusterId} if no cluster ID is known yet, and returns the one that servers must have. */
     UUID pinClusterId(UUID serverClusterId) {
         return Objects.requireNonNullElse(clusterId.compareAndExchange(null, serverClusterId), serverClusterId);

@@ -3,6 +3,7 @@ package io.epochstore.net;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Lane;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +37,7 @@ final class SplicingBuffer extends UnpooledHeapByteBuf implements FileRange.Sink
             case BlobRequest.Write write -> write.getLane() != Lane.INTERACTIVE;
             case BlobRequest.Forward forward -> hasBulkContent(forward.write());
             case BlobRequest.Relay relay -> hasBulkContent(relay.getRequest());
+            case EntryRequest.WriteEntryChunk chunk -> chunk.getLane() != Lane.INTERACTIVE;
             case Response.Blobs _ -> true;
             default -> false;
         };

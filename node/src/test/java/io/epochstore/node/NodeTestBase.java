@@ -33,7 +33,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -51,6 +53,7 @@ public abstract class NodeTestBase {
     protected final List<StorageNode> nodes = new ArrayList<>();
     protected final List<SimulatedDisk> disks = new ArrayList<>();
     protected final List<SimulatedLoop> loops = new ArrayList<>();
+    protected final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
 
     /** The messages of the processes that have stopped by themselves. */
     protected final List<String> exitMessages = new ArrayList<>();
@@ -98,6 +101,7 @@ public abstract class NodeTestBase {
     protected TestProcess startProcess(Endpoint endpoint, SimulatedDisk disk) throws IOException {
         SimulatedLoop loop = scheduler.createLoop();
         SimulatedTransport transport = network.attach(endpoint, loop);
+        transports.put(endpoint, transport);
         BlobStore store = SegmentStore.open(
                 disk,
                 loop,

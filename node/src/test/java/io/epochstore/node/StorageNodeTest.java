@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +133,24 @@ class StorageNodeTest extends NodeTestBase {
                 .isInstanceOfSatisfying(
                         Response.Saved.class, saved -> assertThat(saved.epoch()).isEqualTo(firstEpoch));
         assertThat(List.of(0, 1)).allMatch(nodeId -> holds(nodeId, DIGEST));
+    }
+
+    @Test
+    void forwardedWriteOmitsBackloggedMembers() {
+        Forward forward = new Forward(500, new Put(firstEpoch, DIGEST, CONTENT));
+        network.setMessageFilter((_, target, message) -> {
+            assertThat(message instanceof Put && target.equals(getEndpoint(2)))
+                    .as("sent to node 2")
+                    .isFalse();
+            return false;
+        });
+
+        transports.get(getEndpoint(0)).setBackloggedTargets(Set.of(getEndpoint(1), getEndpoint(2)));
+        assertFailure(call(0, forward), ErrorCode.OVERLOADED);
+
+        transports.get(getEndpoint(0)).setBackloggedTargets(Set.of(getEndpoint(2)));
+        assertThat(call(0, forward)).isInstanceOf(Response.Saved.class);
+        waitUntil(() -> holds(2, DIGEST));
     }
 
     @Test

@@ -34,4 +34,12 @@ public interface Transport {
     default long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
         return sendNanos;
     }
+
+    /**
+     * Whether the connection's unsent bytes exceed its share of the process's memory for them. A write that is answered before all
+     * of its copies are sent must omit such a target, since no request's budget covers those bytes any longer.
+     */
+    default boolean isBacklogged(Endpoint target, Lane lane) {
+        return false;
+    }
 }

@@ -106,7 +106,7 @@ public final class EntryWriter {
 
         private final Consumer<@Nullable Failed> callback;
         private final List<Endpoint> acknowledgers = new ArrayList<>();
-        private int pendingCount = replicas.size();
+        private int pendingCount;
         private @Nullable EntryHeader newerWrite;
         private Failed failure = NO_REPLICA;
         private EventLoop.@Nullable Timer stragglerTimer;
@@ -122,7 +122,16 @@ public final class EntryWriter {
         void start() {
             var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
             var request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
-            for (Endpoint replica : replicas) {
+            List<Endpoint> targets = replicas.stream()
+                    .filter(replica -> !client.transport().isBacklogged(replica, request.getLane()))
+                    .toList();
+            if (targets.isEmpty()) {
+                callback.accept(
+                        new Failed(ErrorCode.OVERLOADED, "the send queues to all replicas of the key are full"));
+                return;
+            }
+            pendingCount = targets.size();
+            for (Endpoint replica : targets) {
                 client.transport()
                         .sendRequest(
                                 replica,

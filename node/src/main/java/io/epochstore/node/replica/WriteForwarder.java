@@ -53,6 +53,16 @@ public final class WriteForwarder {
             responder.accept(context.view().createFailure(ErrorCode.UNAVAILABLE, "too few replicas are live"));
             return;
         }
+        if (!(write instanceof StageChunk)) {
+            members = members.stream()
+                    .filter(member -> !context.transport().isBacklogged(member.endpoint(), write.getLane()))
+                    .toList();
+        }
+        if (members.size() < ReplicaSet.WRITE_QUORUM) {
+            responder.accept(
+                    context.view().createFailure(ErrorCode.OVERLOADED, "the send queues to replicas are full"));
+            return;
+        }
         Tally tally = new Tally(assignment, members.size(), responder);
         int selfId = context.view().getSelf().id();
         for (NodeInfo member : members) {

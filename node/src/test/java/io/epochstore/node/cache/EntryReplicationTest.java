@@ -173,6 +173,20 @@ class EntryReplicationTest {
     }
 
     @Test
+    void leavesABackloggedReplicaToTheHandoff() {
+        nodes.get(GATEWAY_ID).transport().setBackloggedTargets(Set.of(getEndpoint(2)));
+        byte[] value = createValue(2 * CHUNK_BYTES);
+
+        writeValue(KEY, value);
+
+        scheduler.runFor(Duration.ofMillis(50));
+        assertThat(listEntryCounts()).containsExactly(1, 1, 0, 0, 0, 0);
+        assertThat(readValue(KEY)).isEqualTo(value);
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(listEntryCounts()).containsExactly(1, 1, 1, 0, 0, 0);
+    }
+
+    @Test
     void succeedsWithOneReplicaAndFailsWithNone() {
         nodes.get(0).loop().kill();
         nodes.get(1).loop().pause();

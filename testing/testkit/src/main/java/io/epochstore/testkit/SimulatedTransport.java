@@ -12,6 +12,7 @@ import io.epochstore.core.runtime.Lane;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class SimulatedTransport implements Transport, DatagramTransport {
     private final int processId;
 
     private @Nullable RequestHandler requestHandler;
+    private Set<Endpoint> backloggedTargets = Set.of();
     private Consumer<byte[]> datagramReceiver = payload -> {};
 
     SimulatedTransport(
@@ -87,6 +89,16 @@ public final class SimulatedTransport implements Transport, DatagramTransport {
                     null,
                     () -> server.acceptCall(new Source(processId, lane), target, call));
         }
+    }
+
+    /** Sets the targets for which {@link #isBacklogged} holds. The simulated network has no send queues. */
+    public void setBackloggedTargets(Set<Endpoint> targets) {
+        backloggedTargets = targets;
+    }
+
+    @Override
+    public boolean isBacklogged(Endpoint target, Lane lane) {
+        return backloggedTargets.contains(target);
     }
 
     void injectDatagram(byte[] payload) {
