@@ -39,14 +39,16 @@ final class BlobReader {
     private final SegmentHandles handles;
     private final BlobVerifier verifier;
     private final ChunkHashDeriver deriver;
+    private final ReadWatchdog watchdog;
     private final QueueShedder shedder = new QueueShedder(TARGET_DELAY_NANOS);
     private long queuedBytes;
     private volatile boolean usesVerifiedRanges;
 
-    BlobReader(StoreContext context, SegmentHandles handles, BlobVerifier verifier) {
+    BlobReader(StoreContext context, SegmentHandles handles, BlobVerifier verifier, ReadWatchdog watchdog) {
         this.context = context;
         this.handles = handles;
         this.verifier = verifier;
+        this.watchdog = watchdog;
         deriver = new ChunkHashDeriver(context);
     }
 
@@ -93,7 +95,9 @@ final class BlobReader {
         queuedBytes += charge;
         SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
         ChunkHashes hashes = read.check() == ReadCheck.HASH ? deriver.findHashes(copy.digest()) : null;
+        Object watchdogKey = watchdog.recordSubmission(read);
         Runnable release = () -> {
+            watchdog.recordCompletion(watchdogKey);
             shedder.recordCompletion();
             queuedBytes -= charge;
             if (handle != null) {

@@ -49,6 +49,7 @@ public final class SegmentStore implements BlobStore {
     private final CommitQueue commits;
     private final SegmentHandles handles;
     private final BlobVerifier verifier;
+    private final ReadWatchdog readWatchdog;
     private final BlobReader reader;
     private final DuplicateFilter duplicateFilter;
     private final LockRecord lockRecord;
@@ -109,7 +110,8 @@ public final class SegmentStore implements BlobStore {
                 checkpoint == null
                         ? Scrubber.Position.START
                         : new Scrubber.Position(checkpoint.scrubPartition(), checkpoint.scrubSequence()));
-        reader = new BlobReader(context, handles, verifier);
+        readWatchdog = new ReadWatchdog(context);
+        reader = new BlobReader(context, handles, verifier, readWatchdog);
         duplicateFilter = new DuplicateFilter(context, verifier, commits, declarations);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
@@ -420,12 +422,16 @@ public final class SegmentStore implements BlobStore {
                 index.getMemoryBytes(),
                 indexLimitBytes,
                 context.tasks().hasFailed(),
-                context.tasks().getStallNanos());
+                getStallNanos());
     }
 
     @Override
     public boolean isDiskHealthy(long maxStallNanos) {
-        return !context.tasks().hasFailed() && context.tasks().getStallNanos() < maxStallNanos;
+        return !context.tasks().hasFailed() && getStallNanos() < maxStallNanos;
+    }
+
+    private long getStallNanos() {
+        return Math.max(context.tasks().getStallNanos(), readWatchdog.getStallNanos());
     }
 
     @Override
@@ -483,6 +489,7 @@ public final class SegmentStore implements BlobStore {
                 context.space().setIndexUsage((double) index.getMemoryBytes() / (double) indexLimitBytes);
                 measureFreeSpace();
                 reclaimer.poll();
+                readWatchdog.checkProgress(MAINTENANCE_INTERVAL_NANOS);
                 handles.closeIdleRangeDescriptors();
                 scheduleMaintenance();
             }

@@ -10,7 +10,7 @@ package io.epochstore.store;
  * @param indexBytes the memory that its index uses
  * @param indexLimitBytes the {@code indexBytes} at which it is full
  * @param hasFailed whether the disk has failed, so that the store accepts no write until it is opened again
- * @param stallNanos how long the oldest disk write or fsync in progress has taken, or 0
+ * @param stallNanos how long the oldest disk write or fsync in progress has taken, or the reads have hung, or 0
  */
 public record StoreStatus(
         long blobCount,

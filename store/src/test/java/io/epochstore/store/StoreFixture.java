@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -35,6 +36,7 @@ final class StoreFixture {
     SimulatedLoop loop;
     SegmentStore store;
     long incarnation;
+    Function<Executor, StoreExecutors> executorFactory = StoreExecutors::of;
 
     StoreFixture(long seed, StoreOptions options) {
         this.options = options;
@@ -52,7 +54,7 @@ final class StoreFixture {
         SimulatedLoop newLoop = scheduler.createLoop();
         loop = newLoop;
         Executor executor = task -> newLoop.schedule(random.nextLong(2_000_000), task);
-        store = SegmentStore.open(disk, loop, StoreExecutors.of(executor), options);
+        store = SegmentStore.open(disk, loop, executorFactory.apply(executor), options);
     }
 
     void restart() {
