@@ -278,7 +278,8 @@ public sealed interface Response {
     /**
      * A {@link Pong} with {@link Request.PaddedPing#PADDING}.
      *
-     * @param isLeaseLost whether the node has failed to renew its epoch lease for {@code down_timeout}
+     * @param isLeaseLost whether the node has failed to renew its epoch lease for {@code down_timeout}, or has none and
+     *     is not {@code UP}
      */
     @Tag(50)
     @Since(3)

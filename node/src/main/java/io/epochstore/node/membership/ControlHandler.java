@@ -78,8 +78,7 @@ public final class ControlHandler {
     /** A peer without a lease confirms no write. That is its own fault only if this node had a lease all that time. */
     private Response createPingReport(Response response) {
         if (response instanceof Response.PaddedPong pong && pong.isLeaseLost()) {
-            var failure =
-                    new Response.Failure(ErrorCode.UNAVAILABLE, "the peer has had no epoch lease for down_timeout");
+            var failure = new Response.Failure(ErrorCode.UNAVAILABLE, "the peer has no epoch lease");
             return new Response.PeerPinged(lease.isLeaseStable() ? failure : null, true);
         }
         return new Response.PeerPinged(response instanceof Response.Failure failure ? failure : null, false);

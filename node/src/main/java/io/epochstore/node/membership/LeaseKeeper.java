@@ -1,6 +1,7 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.map.EpochLease;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.settings.Setting;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -52,9 +53,13 @@ public final class LeaseKeeper {
         });
     }
 
-    /** Whether the node has run without a lease for {@code down_timeout}: it lacks the ledger's majority or newest map. */
+    /**
+     * Whether the registered node has run without a lease for {@code down_timeout}: it lacks the ledger's majority or newest
+     * map. One that is not {@code UP} gets no such time, or each restart would make it {@code UP}.
+     */
     boolean isLeaseLost() {
-        return !hadLease && !hasLease() && hasStateLasted();
+        return !hasLease()
+                && ((!hadLease && hasStateLasted()) || context.view().getSelf().health() != NodeHealth.UP);
     }
 
     /** Whether the node has held its lease for {@code down_timeout}, which shows that the ledger has been available. */

@@ -189,6 +189,23 @@ class FailureDetectionTest {
     }
 
     @Test
+    void restartKeepsANodeWithoutALeaseDown() {
+        startCluster(4, 0);
+        environment.network.partition(
+                nodes.subList(0, 1),
+                followers.stream().map(LedgerMember::getEndpoint).toList());
+        cluster.getMachine("A").restart();
+        waitForHealth(NodeHealth.DOWN);
+        runSeconds(10);
+
+        cluster.getMachine("A").restart();
+
+        assertOnlyDown(nodes.subList(0, 1));
+        environment.network.healPartitions();
+        waitForHealth(NodeHealth.UP);
+    }
+
+    @Test
     void nodeThatOnlyTheLeaderMissesStaysUpWithoutUdp() {
         startCluster(6, 0);
         environment.addFilter((_, _, message) -> message instanceof byte[]);
