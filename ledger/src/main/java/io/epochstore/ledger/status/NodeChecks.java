@@ -14,6 +14,7 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.status.Advisor.Advice;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -141,15 +142,12 @@ final class NodeChecks {
                                 || getObservation(node).isFull()));
         int[] partitionCounts = new int[ReplicaSet.SIZE + 1];
         for (int partition : state.partitionIndex().listCandidates(fullNodes)) {
-            long fullMemberCount = map.getAssignment(partition).current().listNodeIds().stream()
-                    .filter(fullNodes::containsNode)
-                    .count();
-            partitionCounts[(int) fullMemberCount]++;
+            partitionCounts[countRefusingMembers(partition, fullNodes)]++;
         }
         checks.checkNodes(
                 "NODE_FULL",
                 CRITICAL,
-                "are full: %d partitions save new blobs with only 2 copies, and %d refuse writes"
+                "are full: %d partitions save new blobs with only 2 copies, and %d refuse writes, unless a blob fits into the remaining space"
                         .formatted(partitionCounts[1], partitionCounts[2] + partitionCounts[3]),
                 "Add nodes or free space, and stop no node: the full ones lack blobs that their peers hold.",
                 node -> fullNodes.containsNode(node.id()));
@@ -159,6 +157,23 @@ final class NodeChecks {
             return statistics.freeBytes() > 0
                     && statistics.freeBytes() < LOW_SPACE_FRACTION * statistics.getUsableBytes();
         });
+    }
+
+    /**
+     * A node stays marked as full until 1% is free, but accepts writes as soon as it has any space. The only live member
+     * without the mark refuses a blob until a full one has stored it.
+     */
+    private int countRefusingMembers(int partition, NodeFilter fullNodes) {
+        List<NodeInfo> members = map.getAssignment(partition).current().listNodeIds().stream()
+                .map(map::getNode)
+                .toList();
+        boolean hasTwoFullMembers = members.stream().allMatch(NodeInfo::isLive)
+                && members.stream().filter(NodeInfo::isFull).count() == 2;
+        return (int) members.stream()
+                .filter(node -> (hasTwoFullMembers && !node.isFull())
+                        || (fullNodes.containsNode(node.id())
+                                && getObservation(node).getStatistics().freeBytes() <= 0))
+                .count();
     }
 
     private NodeObservation getObservation(NodeInfo node) {

@@ -42,6 +42,23 @@ class FullnessTest {
     }
 
     @Test
+    void checkCountsNoRefusalsOnceSomeSpaceIsFree() {
+        fixture.nodes.values().forEach(other -> {
+            other.usedBytes = LedgerFixture.CAPACITY_BYTES;
+            other.freeBytes = 0;
+        });
+        fixture.runSeconds(3);
+        int partitionCount = fixture.getState().map().assignments().size();
+        assertThat(fixture.getCheck("NODE_FULL").message()).contains(" %d refuse writes".formatted(partitionCount));
+
+        fixture.nodes.values().forEach(other -> other.freeBytes = LedgerFixture.CAPACITY_BYTES / 200);
+        fixture.runSeconds(3);
+
+        assertThat(fixture.getCheck("NODE_FULL").message())
+                .contains(" 0 partitions save new blobs with only 2 copies, and 0 refuse writes");
+    }
+
+    @Test
     void nodeThatIsFullInOneHeartbeatMakesNoEpoch() {
         long expectedEpoch = fixture.getState().getEpoch();
 
