@@ -81,7 +81,10 @@ public record LedgerState(
         return nodeRecords.getOrDefault(nodeId, NodeRecord.NEW);
     }
 
-    /** Whether a retire of the node is active. Version 2 leaves {@code isRetiring} set if an add supersedes the retire. */
+    /**
+     * Whether a retire of the node is active. {@code isRetiring} stays set if a recovery drops the retire, and in version 2 if
+     * an add supersedes it.
+     */
     public boolean isBeingRetired(NodeInfo node) {
         return node.isRetiring() && isClaimed(node.id(), operation -> operation.getType() == OperationType.RETIRE);
     }

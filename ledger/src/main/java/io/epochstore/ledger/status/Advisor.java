@@ -49,7 +49,7 @@ final class Advisor {
 
     /** Advises {@code remedy}, an imperative clause, and as the alternative a retire of the nodes. */
     Advice adviseRetire(String remedy, Collection<Integer> nodeIds) {
-        if (nodeIds.stream().allMatch(id -> state.map().getNode(id).isRetiring())) {
+        if (nodeIds.stream().allMatch(id -> state.isBeingRetired(state.map().getNode(id)))) {
             return new Advice(remedy + ", or wait for their retire to complete.");
         }
         var request = new AdvisedRequest(OperationType.RETIRE, state.map().listNames(nodeIds), List.of());

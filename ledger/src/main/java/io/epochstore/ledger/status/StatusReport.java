@@ -148,7 +148,7 @@ public final class StatusReport {
                 !accuserNames.isEmpty(),
                 accuserNames,
                 isSafeToStop,
-                node.isRetiring(),
+                state.isBeingRetired(node),
                 !observed.hasDiskFault(),
                 observed.reachability().isReachable(),
                 node.isFull(),

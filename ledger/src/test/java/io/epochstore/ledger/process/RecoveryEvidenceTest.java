@@ -3,6 +3,7 @@ package io.epochstore.ledger.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
@@ -11,16 +12,20 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.HighWaterMark;
+import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
+import io.epochstore.ledger.log.LogStatus;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.storage.StateFile;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.status.MemberFacts;
+import io.epochstore.ledger.status.StatusReport;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
@@ -203,6 +208,25 @@ class RecoveryEvidenceTest {
         startNodes();
         assertThat(recoverLedger(backup).getNodeRecord(node.id()).isMaintenanceExpired())
                 .isFalse();
+    }
+
+    @Test
+    void reportsNoRetireThatTheBackupLacks() throws IOException {
+        LedgerState backup = cluster.getState();
+        cluster.deadNames.add("node-4");
+        cluster.setHealth(NodeHealth.DOWN, "node-4");
+        cluster.submitOperation(OperationType.RETIRE, "node-4");
+        startNodes();
+        stopNode("node-4");
+
+        var status =
+                new LogStatus("ledger-1", "ledger-1", true, true, 0, new LedgerMembership(1, List.of(), List.of()));
+        StatusReport report = new StatusReport(recoverLedger(backup), cluster.observeCluster(), Map.of());
+
+        assertThat(report.listNodes()).noneMatch(NodeStatus::retiring);
+        assertThat(report.describeCluster(new MemberFacts(status, 0, 0)).checks())
+                .anyMatch(check -> check.advice().contains("node retire node-4"))
+                .noneMatch(check -> check.advice().contains("wait for their retire"));
     }
 
     private void startNodes() {

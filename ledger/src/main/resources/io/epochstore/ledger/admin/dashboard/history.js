@@ -12,6 +12,7 @@ const MOVEMENT_TYPES = new Set(['move', 'sync']);
 
 /** The last epoch of the page that the user has chosen, or Infinity to follow the newest. */
 let chosenEpoch = Infinity;
+let isChoiceNewer = false;
 let newestEpoch = 0;
 let renderedEpoch = null;
 let pageEntries = [];
@@ -20,9 +21,31 @@ let isFetching = false;
 export function addHistoryListeners() {
   getElement('show-movement').addEventListener('change', renderEntries);
   addDataListener('click', 'history-epoch', (epoch) => {
-    chosenEpoch = Number(epoch) >= newestEpoch ? Infinity : Number(epoch);
+    isChoiceNewer = Number(epoch) > chosenEpoch;
+    chooseEpoch(Number(epoch));
     refreshHistory(newestEpoch);
   });
+}
+
+function chooseEpoch(epoch) {
+  chosenEpoch = epoch >= newestEpoch ? Infinity : epoch;
+}
+
+async function fetchEntries(afterEpoch, limit) {
+  return (await getDocument(`/v1/history?after_epoch=${afterEpoch}&limit=${limit}`)).entries;
+}
+
+/** Returns the highest epoch up to `maxEpoch` that has an entry, or 0. */
+async function findPreviousEpoch(maxEpoch) {
+  let low = 0;
+  let high = maxEpoch;
+  while (low < high) {
+    const middle = Math.floor((low + high) / 2);
+    const [entry] = await fetchEntries(middle, 1);
+    if (entry?.epoch <= maxEpoch) low = entry.epoch;
+    else high = middle;
+  }
+  return low;
 }
 
 /** Entries never change, so a page is fetched only once. The next call repeats a failed request. */
@@ -34,7 +57,12 @@ export async function refreshHistory(clusterEpoch) {
   const requestedEpoch = chosenEpoch;
   isFetching = true;
   try {
-    const { entries } = await getDocument(`/v1/history?after_epoch=${afterEpoch}&limit=${PAGE_SIZE}`);
+    const entries = await fetchEntries(afterEpoch, PAGE_SIZE);
+    // A recovery leaves a gap in the epochs, so an empty page is replaced by the nearest one with entries.
+    if (requestedEpoch !== Infinity && lastEpoch > 0 && entries[0]?.epoch > lastEpoch) {
+      const epoch = isChoiceNewer ? entries[0].epoch - 1 + PAGE_SIZE : await findPreviousEpoch(afterEpoch);
+      if (requestedEpoch === chosenEpoch) chooseEpoch(epoch);
+    }
     if (requestedEpoch === chosenEpoch) renderPage(entries, afterEpoch, lastEpoch);
   } catch (error) {
     renderedEpoch = null;
@@ -42,6 +70,7 @@ export async function refreshHistory(clusterEpoch) {
   } finally {
     isFetching = false;
   }
+  if (requestedEpoch !== chosenEpoch) await refreshHistory(newestEpoch);
 }
 
 function renderPage(entries, afterEpoch, lastEpoch) {

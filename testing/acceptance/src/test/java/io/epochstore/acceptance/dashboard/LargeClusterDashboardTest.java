@@ -66,6 +66,19 @@ class LargeClusterDashboardTest {
     }
 
     @Test
+    void pagesOverAGapInTheHistory() {
+        api.skipEpochs(1231, 4800);
+        browser.signIn(api.getUrl(), "any", "ops");
+        browser.waitForText("#history tbody tr", "5,000");
+
+        browser.clickElement("#history-pages button:last-child");
+        browser.waitForText("#history tbody tr", "1,230");
+
+        browser.clickElement("#history-pages button:first-child");
+        browser.waitForText("#history tbody tr", "5,000");
+    }
+
+    @Test
     void namesEveryNodeOfAnActionAndThoseThatAFilterHides() {
         browser.signIn(api.getUrl(), "any", "ops");
         browser.clickElement("[data-rack=rack-2]");

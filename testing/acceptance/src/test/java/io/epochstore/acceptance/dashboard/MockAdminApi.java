@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ final class MockAdminApi implements AutoCloseable {
     private volatile boolean hasQuorum = true;
     private volatile int retiringIndex = -1;
     private volatile boolean isCaughtUp = true;
+    private volatile IntPredicate isEpochSkipped = _ -> false;
     private volatile int affectedPartitionCount = 48;
     private volatile CompletableFuture<Void> submissionGate = CompletableFuture.completedFuture(null);
 
@@ -75,13 +77,18 @@ final class MockAdminApi implements AutoCloseable {
                 "/v1/ledger/members",
                 _ -> formatList("members", Stream.of("{\"name\": \"ledger-1\", \"role\": \"leader\"}")));
         addQuery("/v1/diagnostics", _ -> formatDiagnostics());
-        addQuery("/v1/history", MockAdminApi::formatHistory);
+        addQuery("/v1/history", this::formatHistory);
         router.addRoute(HttpMethod.POST, "/v1/operations", AccessPolicy.PUBLIC, this::handleOperation);
         server = new HttpServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
                 HttpLimits.DEFAULTS,
                 List.of(new HttpServer.Worker(loop.getNettyLoop(), router)));
+    }
+
+    /** Leaves a gap in the history, as a recovery does. */
+    void skipEpochs(int firstEpoch, int lastEpoch) {
+        isEpochSkipped = epoch -> epoch >= firstEpoch && epoch <= lastEpoch;
     }
 
     URI getUrl() {
@@ -212,12 +219,15 @@ final class MockAdminApi implements AutoCloseable {
                 index, rackIndex, state, isStopped ? "DOWN" : "UP", TRAFFIC, isSafeToStop, index == retiringIndex);
     }
 
-    private static String formatHistory(HttpExchange exchange) {
+    private String formatHistory(HttpExchange exchange) {
         int afterEpoch = Integer.parseInt(exchange.findQueryParameter("after_epoch"));
         int limit = Integer.parseInt(exchange.findQueryParameter("limit"));
         return formatList(
                 "entries",
-                IntStream.rangeClosed(afterEpoch + 1, afterEpoch + limit).mapToObj(MockAdminApi::formatEntry));
+                IntStream.iterate(afterEpoch + 1, epoch -> epoch + 1)
+                        .filter(isEpochSkipped.negate())
+                        .limit(limit)
+                        .mapToObj(MockAdminApi::formatEntry));
     }
 
     private static String formatEntry(int epoch) {
