@@ -40,13 +40,15 @@ class CoordinatorTest {
         threeRacks.runSeconds(2);
         assertThat(threeRacks.describeCluster().checks())
                 .extracting(HealthCheck::message)
-                .contains("1 node(s) are full: 128 partitions save new blobs with only 2 copies, and 0 refuse writes");
+                .contains(
+                        "1 node(s) are full: 128 partitions save new blobs with only 2 copies, and 0 refuse writes, unless a blob fits into the remaining space");
 
         threeRacks.nodes.get("node-2").freeBytes = 0;
         threeRacks.runSeconds(2);
         assertThat(threeRacks.describeCluster().checks())
                 .extracting(HealthCheck::message)
-                .contains("2 node(s) are full: 0 partitions save new blobs with only 2 copies, and 128 refuse writes");
+                .contains(
+                        "2 node(s) are full: 0 partitions save new blobs with only 2 copies, and 128 refuse writes, unless a blob fits into the remaining space");
     }
 
     @Test
