@@ -5,4 +5,5 @@
 - **Cause.** That of [the cache uploads](bug-cache-writes-exhaust-memory.md), in `WriteForwarder`. Chunks are not affected, since each waits for all members.
 - **Fix.** A backlogged member is not sent the write. If fewer than two members are left, the write is refused as overloaded.
 - **Cost.** That member gets the blob by sync. If another member fails too, the client must retry.
-- **Test.** `StorageNodeTest.forwardedWriteOmitsBackloggedMembers` fails without the fix. `bin/reproduce forwarded-writes-exhaust-memory` passes.
+- **Test.** `StorageNodeTest.forwardedWriteOmitsBackloggedMembers` fails without the fix. `bin/reproduce forwarded-writes-exhaust-memory` passes,
+  but on saturated CPUs it also passed once without the fix.

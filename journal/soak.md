@@ -146,3 +146,8 @@ The number of segments did grow with releases and restarts, and not only with th
 descriptor, for `sendfile`. Now small segments are merged once there are more than 6, and the second descriptor closes after 1 to 2 s without a range.
 A merge rewrites less than 64 MiB of each segment. Closing idle segments was not tried: the load reads all of them every few seconds.
 The tests are `ReclamationTest.mergesSmallSegmentsAndKeepsLogPositions` and `LocalDiskTest.releasesIdleRangeDescriptorWithoutBreakingRanges`.
+
+## The hour at `3ec3bbb6` passed
+
+It ran that change on 9 CPUs that other work saturated, with 0.79 million operations in 30 rounds, none wrong or failed. The nodes had at most 186 descriptors,
+with level medians, and the surplus copies were at most 5.3%.

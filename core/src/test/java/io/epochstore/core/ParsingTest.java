@@ -40,6 +40,14 @@ class ParsingTest {
     }
 
     @Test
+    void refusesASettingThatWouldBeRoundedToZero() {
+        assertThatThrownBy(() -> Setting.MAINTENANCE_VERIFICATION.checkValue("0.5"))
+                .hasMessageContaining("rounded to 0");
+        Setting.MAINTENANCE_VERIFICATION.checkValue("0.0");
+        Setting.SCRUB_RATE.checkValue("0.5MiB");
+    }
+
+    @Test
     void validatesHosts() {
         assertThat(List.of(
                         "node_1.example.",

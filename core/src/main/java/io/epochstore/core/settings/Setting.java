@@ -78,6 +78,10 @@ public enum Setting {
             case MAJORITY_PROBE_RATE -> 1;
             default -> 0;
         };
+        if (parseValue(text) == 0 && text.chars().anyMatch(digit -> digit >= '1' && digit <= '9')) {
+            throw new IllegalArgumentException("%s is %s, which would be rounded to 0; expected 0 or at least %s"
+                    .formatted(getKey(), text.strip(), unit.formatValue(1)));
+        }
         if (parseValue(text) < minValue) {
             throw new IllegalArgumentException(
                     "%s is %s, expected at least %s".formatted(getKey(), text.strip(), unit.formatValue(minValue)));

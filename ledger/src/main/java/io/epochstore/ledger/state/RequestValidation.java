@@ -58,7 +58,9 @@ public final class RequestValidation {
         }
         try {
             values.forEach((key, value) -> Setting.parseKey(key).checkValue(value));
-            return null;
+            return values.keySet().stream().map(Setting::parseKey).distinct().count() == values.size()
+                    ? null
+                    : "the keys %s name a setting twice".formatted(values.keySet());
         } catch (IllegalArgumentException e) {
             return e.getMessage();
         }
