@@ -19,14 +19,20 @@ public final class CopyRule {
      */
     public static int countCopies(
             ClusterMap map, Assignment assignment, IntPredicate isCounted, IntPredicate isUpToDate) {
-        int count = 0;
-        for (SyncedEpoch entry : assignment.syncedEpochs()) {
-            count += isCounted.test(entry.nodeId()) && holdsSettledBlobs(map, assignment, entry.nodeId()) ? 1 : 0;
-        }
+        int count = countCopiesOfSettledBlobs(map, assignment, isCounted);
         for (ReplicaSet set : assignment.previous()) {
             count = Math.min(count, countCopiesOfWrites(map, assignment, set, isCounted, isUpToDate));
         }
         return Math.min(count, countCopiesOfWrites(map, assignment, assignment.current(), isCounted, isUpToDate));
+    }
+
+    /** As {@link #countCopies}, for the blobs of all settled sets. */
+    public static int countCopiesOfSettledBlobs(ClusterMap map, Assignment assignment, IntPredicate isCounted) {
+        int count = 0;
+        for (SyncedEpoch entry : assignment.syncedEpochs()) {
+            count += isCounted.test(entry.nodeId()) && holdsSettledBlobs(map, assignment, entry.nodeId()) ? 1 : 0;
+        }
+        return count;
     }
 
     /** As {@link #countCopies}, for the writes of {@code set}. Returns {@link Integer#MAX_VALUE} if it cannot have saved any. */
@@ -89,6 +95,32 @@ public final class CopyRule {
     /** Whether {@code set} has ended, and the node has reported that it holds all of its writes. */
     public static boolean hasSyncedPast(Assignment assignment, ReplicaSet set, int nodeId) {
         return !set.isCurrent() && assignment.getSyncedEpoch(nodeId) >= set.endEpoch();
+    }
+
+    /**
+     * Whether the tail that {@code sourceId} serves to {@code followerId}, which is catching up, lists all of the source's writes of
+     * {@code set}. It starts where the source's log ended when the follower began to catch up, or when the source restarted. A full
+     * holder began only when it missed a set, and so possibly after any set that has ended.
+     */
+    public static boolean hasCompleteTail(
+            ClusterMap map, Assignment assignment, ReplicaSet set, int sourceId, int followerId) {
+        return (set.isCurrent() || !assignment.isFullHolder(followerId))
+                && assignment.current().contains(sourceId)
+                && assignment.hasEverSynced(sourceId)
+                && !map.getNode(sourceId).hasRestartedSince(set);
+    }
+
+    /** Whether the node counts as a copy of the writes of {@code set} only because it reports no lag. */
+    public static boolean dependsOnLag(ClusterMap map, Assignment assignment, ReplicaSet set, int nodeId) {
+        return countAcknowledgers(set) >= ReplicaSet.WRITE_QUORUM
+                && !hasSyncedPast(assignment, set, nodeId)
+                && followsWritesOf(map, assignment, set, nodeId);
+    }
+
+    /** Whether the node's log lists every saved write of {@code set} that another member has missed. */
+    public static boolean listsMissedWrites(ClusterMap map, Assignment assignment, ReplicaSet set, int nodeId) {
+        return hasSyncedPast(assignment, set, nodeId)
+                || (canAcknowledge(set, nodeId) && !map.getNode(nodeId).hasLostDataOf(set));
     }
 
     /**

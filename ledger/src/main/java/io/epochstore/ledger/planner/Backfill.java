@@ -57,8 +57,7 @@ final class Backfill {
                 .toList();
         int missingCount = SafetyCheck.MIN_LIVE_COPIES - receiverIds.size();
         IntPredicate isCounted = id -> layout.isLive(id) && !receiverIds.contains(id);
-        boolean lacksSecondCopy =
-                CopyRule.countCopies(map, assignment, isCounted, id -> !layout.isFull(id)) < missingCount;
+        boolean lacksSecondCopy = lacksSecondCopy(partition, receiverIds);
         // A node is safe to stop only once two current members have synced (P8).
         boolean isMaintenanceWaiting = missingCount > 0
                 && assignment.listAssignedNodeIds().stream()
@@ -78,6 +77,23 @@ final class Backfill {
                 addBackfill(partition, slots[0]);
             }
         }
+    }
+
+    /** A receiver that lags may be unable to reach the last holder, so it counts only for what {@link CopyRule} proves. */
+    private boolean lacksSecondCopy(int partition, List<Integer> receiverIds) {
+        IntPredicate isLagging = id -> layout.getObservation()
+                .getNode(id)
+                .contents()
+                .laggingPartitions()
+                .contains(partition);
+        List<Integer> fetchingIds =
+                receiverIds.stream().filter(id -> !isLagging.test(id)).toList();
+        int otherCount = CopyRule.countCopies(
+                map,
+                layout.getAssignment(partition),
+                id -> layout.isLive(id) && !fetchingIds.contains(id),
+                id -> !layout.isFull(id) && !(receiverIds.contains(id) && isLagging.test(id)));
+        return otherCount < SafetyCheck.MIN_LIVE_COPIES - fetchingIds.size();
     }
 
     /** Orders the backfills for third copies that no receiver and no other move of this plan will make. */

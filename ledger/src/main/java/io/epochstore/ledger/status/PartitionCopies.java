@@ -143,15 +143,10 @@ final class PartitionCopies {
         }
         return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
                 .filter(set -> set.contains(nodeId) && !CopyRule.hasSyncedPast(assignment, set, nodeId))
-                .allMatch(set -> set.listNodeIds().stream().anyMatch(id -> id != nodeId && servesTail(id, set)));
-    }
-
-    /** Whether the node's tail lists its writes of {@code set}. A restart moves the start of the tail to the log's end. */
-    private boolean servesTail(int nodeId, ReplicaSet set) {
-        return servingNodes.containsKey(nodeId)
-                && assignment.current().contains(nodeId)
-                && assignment.hasEverSynced(nodeId)
-                && !map.getNode(nodeId).hasRestartedSince(set);
+                .allMatch(set -> set.listNodeIds().stream()
+                        .anyMatch(id -> id != nodeId
+                                && servingNodes.containsKey(id)
+                                && CopyRule.hasCompleteTail(map, assignment, set, id, nodeId)));
     }
 
     private int countAssignedCopies(Predicate<ServingNode> isCounted, Predicate<ServingNode> isUpToDate) {

@@ -54,28 +54,29 @@ final class LagDetector {
     void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
         // CopyRule already excludes a node that is catching up from the sets that it has missed.
         if (!source.isBackfill()) {
-            expectFirstBlob(source, entries, QUEUE_TIMEOUT_NANOS);
+            expectBlobs(source, entries, QUEUE_TIMEOUT_NANOS);
         }
     }
 
     /** Records that {@code entries} of {@code source} are still missing after a fetch. */
     void recordUnfetchedBlobs(Source source, List<LogPage.Entry> entries) {
-        if (expectFirstBlob(source, entries, FAILURE_TIMEOUT_NANOS)) {
+        if (expectBlobs(source, entries, FAILURE_TIMEOUT_NANOS)) {
             source.lag.recordFailedFetch();
         }
     }
 
     /** Returns false if clients are still sending all of {@code entries}, which may take them any time. */
-    private boolean expectFirstBlob(Source source, List<LogPage.Entry> entries, long timeoutNanos) {
-        for (LogPage.Entry entry : entries) {
-            if (!isReceiving.test(entry.digest())) {
-                source.lag.expectBlob(
-                        context.store(), entry.digest(), context.loop().readNanos() + timeoutNanos);
-                sourcesWithExpectedBlob.add(source);
-                return true;
-            }
+    private boolean expectBlobs(Source source, List<LogPage.Entry> entries, long timeoutNanos) {
+        List<Digest> digests = entries.stream()
+                .map(LogPage.Entry::digest)
+                .filter(isReceiving.negate())
+                .toList();
+        if (digests.isEmpty()) {
+            return false;
         }
-        return false;
+        source.lag.expectBlobs(context.store(), digests, context.loop().readNanos() + timeoutNanos);
+        sourcesWithExpectedBlob.add(source);
+        return true;
     }
 
     /** Runs for every heartbeat, and so looks at all of {@code partitions} only while a peer is unreachable. */
@@ -91,7 +92,7 @@ final class LagDetector {
                 .toList();
     }
 
-    /** Whether the node lacks blobs that an answering peer lists, or can pull from none of the responsive peers. */
+    /** Whether the node lacks blobs that an answering peer lists, or cannot pull from a responsive peer that no other source replaces. */
     private boolean isLagging(PartitionSync sync) {
         long nowNanos = context.loop().readNanos();
         boolean hasUnreachablePeer = false;
@@ -101,10 +102,14 @@ final class LagDetector {
             }
             hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId);
         }
-        return hasUnreachablePeer
-                && sync.listSources().stream()
-                        .allMatch(source ->
-                                isUnreachable(source.nodeId) || !PeerHealth.isResponsive(context, source.nodeId));
+        if (!hasUnreachablePeer) {
+            return false;
+        }
+        List<Source> usableSources = sync.listSources().stream()
+                .filter(source -> !isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId))
+                .toList();
+        return usableSources.isEmpty()
+                || !sync.canDetectMissedWrites(context.view().getMap(), usableSources);
     }
 
     private boolean isUnreachable(int peerId) {

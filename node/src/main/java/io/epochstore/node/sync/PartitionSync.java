@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,6 +233,20 @@ final class PartitionSync {
                 || (sourceId != selfId
                         && CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(selfId))
                         && CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(sourceId)));
+    }
+
+    /** Whether {@code usableSources} list the writes that this node may have missed, in each set of which it counts as a copy. */
+    boolean canDetectMissedWrites(ClusterMap map, List<Source> usableSources) {
+        return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+                .filter(set -> CopyRule.dependsOnLag(map, assignment, set, selfId))
+                .allMatch(set -> usableSources.stream().anyMatch(source -> listsMissedWrites(map, set, source)));
+    }
+
+    /** A backfill does not, since it reaches those writes only at its end. */
+    private boolean listsMissedWrites(ClusterMap map, ReplicaSet set, Source source) {
+        return source.runsBesideBackfill()
+                ? set.contains(source.nodeId) && CopyRule.hasCompleteTail(map, assignment, set, source.nodeId, selfId)
+                : !source.isBackfill() && CopyRule.listsMissedWrites(map, assignment, set, source.nodeId);
     }
 
     Collection<Source> listSources() {

@@ -3,30 +3,33 @@ package io.epochstore.node.sync;
 import io.epochstore.core.Digest;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.index.CopyState;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * Whether this node has fallen behind one peer's log of one partition. Under load some blob of that log is always in transit, so
- * the lag begins only when one particular blob misses its deadline. It ends when a pass reaches the end of the log with no
+ * the lag begins only when a blob of one particular page misses its deadline. It ends when a pass reaches the end of the log with no
  * failed fetch.
  */
 final class SourceLag {
-    private @Nullable Digest missingDigest;
+    private final Deque<Digest> expectedDigests = new ArrayDeque<>(0);
     private long deadlineNanos;
     private boolean hasFailedInPass;
     private boolean isLagging;
 
-    /** Expects the store to hold {@code digest} by {@code newDeadlineNanos}, unless an earlier deadline is still open. */
-    void expectBlob(BlobStore store, Digest digest, long newDeadlineNanos) {
+    /** Expects the store to hold {@code digests} by {@code newDeadlineNanos}, unless an earlier deadline is still open. */
+    void expectBlobs(BlobStore store, List<Digest> digests, long newDeadlineNanos) {
         if (!isBlobMissing(store) || newDeadlineNanos - deadlineNanos < 0) {
-            missingDigest = digest;
+            expectedDigests.clear();
+            expectedDigests.addAll(digests);
             deadlineNanos = newDeadlineNanos;
         }
     }
 
     /** False implies that {@link #isLagging} is false. */
     boolean hasExpectedBlob() {
-        return missingDigest != null;
+        return isLagging || !expectedDigests.isEmpty();
     }
 
     void recordFailedFetch() {
@@ -40,7 +43,7 @@ final class SourceLag {
 
     void recordLogEnd() {
         if (!hasFailedInPass) {
-            missingDigest = null;
+            expectedDigests.clear();
             isLagging = false;
         }
     }
@@ -51,6 +54,9 @@ final class SourceLag {
     }
 
     private boolean isBlobMissing(BlobStore store) {
-        return missingDigest != null && store.getCopyState(missingDigest) != CopyState.DURABLE;
+        while (!expectedDigests.isEmpty() && store.getCopyState(expectedDigests.getFirst()) == CopyState.DURABLE) {
+            expectedDigests.removeFirst();
+        }
+        return !expectedDigests.isEmpty();
     }
 }
