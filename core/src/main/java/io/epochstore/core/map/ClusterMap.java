@@ -142,9 +142,29 @@ public record ClusterMap(
 
     /** Whether {@code node} is safe to stop only once its peers have verified their copies (P8). */
     public boolean awaitsVerification(NodeInfo node) {
-        return node.state() == NodeState.ENTERING_MAINTENANCE
-                && hasVersion3Rules()
-                && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
+        return node.state() == NodeState.ENTERING_MAINTENANCE && isVerificationEnabled();
+    }
+
+    /**
+     * Whether {@code node}, as a former holder, is safe to stop only with 2 verified copies or 3 others, of which at most one is
+     * faulty (P8).
+     */
+    public boolean needsIntactCopies(NodeInfo node) {
+        return (node.state() == NodeState.DRAINING || node.state() == NodeState.DRAINED)
+                && !node.isGone()
+                && isVerificationEnabled();
+    }
+
+    /** Whether the partition's nodes verify their copies because a drained former holder has fewer than 3 others (P8). */
+    public boolean isVerifiedForFormerHolder(Assignment assignment) {
+        return assignment.formerHolderIds().stream().map(this::getNode).anyMatch(this::needsIntactCopies)
+                && CopyRule.countCopiesOfSettledBlobs(
+                                this, assignment, id -> getNode(id).isLive())
+                        < ReplicaSet.SIZE;
+    }
+
+    private boolean isVerificationEnabled() {
+        return hasVersion3Rules() && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

@@ -49,7 +49,7 @@ public sealed interface LedgerRequest extends Request {
      * @param laggingPartitions the node's current partitions in which sync has been behind for several seconds
      * @param credentials null without TLS
      * @param bootId of the node's machine, or null if that has none
-     * @param unverifiedPartitions those that it has yet to verify for a node that enters maintenance in the map of {@code epoch}
+     * @param unverifiedPartitions those that it has yet to verify, so that a peer is safe to stop, by the map of {@code epoch}
      * @param damagedDigests all of its damaged copies, or none if there are more than {@link #MAX_DAMAGED_DIGESTS}
      */
     @Tag(31)

@@ -65,7 +65,7 @@ public record ClusterObservation(
         };
     }
 
-    /** Whether a live current member has yet to verify the partition for a maintenance. */
+    /** Whether a live current member has yet to verify the partition so that a peer is safe to stop. */
     public boolean isVerifying(ClusterMap map, int partition) {
         return map.getAssignment(partition).current().listNodeIds().stream()
                 .anyMatch(id -> map.getNode(id).isLive()

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param baselineUsage a report so old that every healthy peer has since copied its blobs and reported them
  * @param damagedPartitions those in which it knows of a damaged or unreadable copy
  * @param laggingPartitions those in which it has for several seconds lacked blobs that a peer lists
- * @param unverifiedPartitions those that it has yet to verify for a peer's maintenance
+ * @param unverifiedPartitions those that it has yet to verify so that a peer is safe to stop
  */
 public record NodeContents(
         UsageReport latestUsage,

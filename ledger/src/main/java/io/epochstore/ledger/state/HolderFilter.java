@@ -6,7 +6,7 @@ public interface HolderFilter {
 
     boolean isCounted(int nodeId, int partition);
 
-    /** Whether the node has verified its copies for the nodes that enter maintenance in {@code epoch}. */
+    /** Whether the node has verified its copies as the map of {@code epoch} requires (P8). */
     default boolean hasVerified(int nodeId, int partition, long epoch) {
         return true;
     }

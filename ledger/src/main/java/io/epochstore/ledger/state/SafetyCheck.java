@@ -3,6 +3,7 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -59,6 +60,13 @@ public final class SafetyCheck {
      * @param filter lets the caller exclude peers by their heartbeats
      */
     public static boolean permitsStop(ClusterMap map, int partition, int nodeId, HolderFilter filter) {
+        return permitsStopWithoutUnknownDamage(map, partition, nodeId, filter)
+                && hasIntactCopies(map, partition, map.getNode(nodeId), filter);
+    }
+
+    /** As {@link #permitsStop}, but takes the copies that replace a drained node's to be intact unless {@code filter} excludes them. */
+    public static boolean permitsStopWithoutUnknownDamage(
+            ClusterMap map, int partition, int nodeId, HolderFilter filter) {
         return permitsStop(map, partition, nodeId, filter, CopyCounting.BY_SET);
     }
 
@@ -77,6 +85,23 @@ public final class SafetyCheck {
         return !assignment.formerHolderIds().contains(nodeId)
                 || node.isLossDeclared()
                 || counting.permitsFormerHolderStop(map, assignment, isCounted);
+    }
+
+    /** Whether the blobs of a drained former holder have 2 intact copies elsewhere, although one unverified copy may be corrupt. */
+    private static boolean hasIntactCopies(ClusterMap map, int partition, NodeInfo node, HolderFilter filter) {
+        Assignment assignment = map.getAssignment(partition);
+        if (!map.needsIntactCopies(node)
+                || node.isLossDeclared()
+                || !assignment.formerHolderIds().contains(node.id())) {
+            return true;
+        }
+        IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
+        if (!map.isVerifiedForFormerHolder(assignment)) {
+            return CopyRule.countCopiesOfSettledBlobs(map, assignment, isCounted) > MIN_LIVE_COPIES;
+        }
+        // The map does not record since when the verification is needed, so only a heartbeat of this epoch is evidence.
+        IntPredicate isVerified = isCounted.and(id -> filter.hasVerified(id, partition, map.epoch()));
+        return CopyRule.countCopiesOfSettledBlobs(map, assignment, isVerified) >= MIN_LIVE_COPIES;
     }
 
     /**

@@ -85,7 +85,7 @@ public final class OperationProgress {
         }
         analysis.checkPartitions(pendingPartitions, operation.getType());
         if (operation.getType() == OperationType.RETIRE || operation.getType() == OperationType.DRAIN) {
-            analysis.checkFormerHolders(pendingPartitions, nodeIds);
+            analysis.checkFormerHolders(pendingPartitions, nodeIds, operation.getType());
         }
         List<Blocker> blockers = new ArrayList<>(analysis.listBlockers());
         List<String> absentNames = map.listNames(listAbsentHomes());
@@ -104,7 +104,7 @@ public final class OperationProgress {
                     + operation.epoch();
             return List.of(Blocker.create(Blocker.Code.AWAITING_FENCE, message, map.listNames(nodeIds), List.of()));
         }
-        if (operation.getType() == OperationType.MAINTENANCE) {
+        if (operation.getType() == OperationType.MAINTENANCE || operation.getType() == OperationType.DRAIN) {
             return listVerificationWaits();
         }
         if (operation.getType() != OperationType.RETIRE) {

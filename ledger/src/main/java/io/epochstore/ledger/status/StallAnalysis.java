@@ -169,7 +169,7 @@ final class StallAnalysis {
     }
 
     /** A retiring node releases its partitions itself. One that has failed or only drains needs two other copies of each instead. */
-    void checkFormerHolders(List<Integer> partitions, List<Integer> leavingIds) {
+    void checkFormerHolders(List<Integer> partitions, List<Integer> leavingIds, OperationType type) {
         List<Integer> silentIds = leavingIds.stream()
                 .filter(id -> map.getNode(id).isRetiring()
                         && !map.getNode(id).isGone()
@@ -182,7 +182,10 @@ final class StallAnalysis {
             Assignment assignment = map.getAssignment(partition);
             if (assignment.formerHolderIds().stream()
                     .anyMatch(id -> leavingIds.contains(id)
-                            && !SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder))) {
+                            && !(type == OperationType.DRAIN
+                                    ? SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder)
+                                    : SafetyCheck.permitsStopWithoutUnknownDamage(
+                                            map, partition, id, observation::isSoundHolder)))) {
                 List<Integer> uncountedIds = assignment.current().listNodeIds().stream()
                         .filter(id -> isAbsent(id)
                                 || !CopyRule.holdsEndedSets(map, assignment, id)

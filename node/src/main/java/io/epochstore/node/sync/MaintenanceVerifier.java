@@ -17,8 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Reads and verifies this node's copies of each partition that it shares with a node that enters maintenance (P8). A copy that
- * fails is known as damaged from then on, which keeps this node from counting until it is repaired.
+ * Reads and verifies this node's copies of each partition that it shares with a node that enters maintenance, or that a drained
+ * node holds while it lacks a third copy (P8). A copy that fails is known as damaged from then on, which keeps this node from counting
+ * until it is repaired.
  */
 final class MaintenanceVerifier {
     private static final int MAX_ACTIVE_PARTITIONS = 8;
@@ -52,7 +53,7 @@ final class MaintenanceVerifier {
 
     private void followMap(ClusterMap map) {
         unverifiedPartitions.clear();
-        if (map.nodes().stream().noneMatch(map::awaitsVerification)) {
+        if (map.nodes().stream().noneMatch(node -> map.awaitsVerification(node) || map.needsIntactCopies(node))) {
             return;
         }
         assignedPartitions.forEach(partition -> {
@@ -65,11 +66,16 @@ final class MaintenanceVerifier {
 
     private boolean needsVerification(ClusterMap map, int partition) {
         Assignment assignment = map.getAssignment(partition);
+        long verifiedEpoch = verifiedEpochs.getOrDefault(partition, 0L);
+        // A pass that began after the last settle also follows the drain.
+        if (verifiedEpoch < Math.max(1, assignment.settledEpoch()) && map.isVerifiedForFormerHolder(assignment)) {
+            return true;
+        }
         return Stream.concat(assignment.listAssignedNodeIds().stream(), assignment.formerHolderIds().stream())
                 .map(map::getNode)
                 .filter(map::awaitsVerification)
                 .mapToLong(NodeInfo::stopRequestEpoch)
-                .anyMatch(epoch -> epoch > verifiedEpochs.getOrDefault(partition, 0L));
+                .anyMatch(epoch -> epoch > verifiedEpoch);
     }
 
     /** A node that is not live counts for no other, and so reads nothing. */

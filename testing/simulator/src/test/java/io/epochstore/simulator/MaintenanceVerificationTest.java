@@ -8,10 +8,12 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
+import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,13 +32,7 @@ class MaintenanceVerificationTest {
         RunResult result = RunResult.runScript(1, null, environment -> {
             Simulation simulation = new Simulation(environment, new ClusterShape(3, 0, 3, 3, 1, settings));
             Cluster cluster = simulation.cluster;
-            Client client = new Client(cluster, simulation.checkers, "client");
-            List<Digest> digests = Stream.generate(() -> environment.createBlob(100))
-                    .limit(600)
-                    .toList();
-            digests.forEach(digest -> client.putBlob(digest, _ -> {}));
-            simulation.waitUntil("the writes end", TIMEOUT, client::isIdle);
-            environment.scheduler.runFor(Duration.ofSeconds(3));
+            List<Digest> digests = saveBlobs(simulation);
             List<Digest> corruptDigests = List.of(digests.getFirst(), digests.getLast());
             corruptDigests.forEach(cluster.getMachine("B").getDirectory()::corruptCopy);
 
@@ -57,5 +53,53 @@ class MaintenanceVerificationTest {
         });
 
         assertThat(result.violation()).isNull();
+    }
+
+    @Test
+    void drainedNodeIsSafeToStopWithTwoLiveCopiesOnlyOnceTheyAreVerified() {
+        Settings settings = Settings.DEFAULTS.withValue("scrub_rate", "0").withValue("repair_node_rate", "128KiB");
+        RunResult result = RunResult.runScript(1, null, environment -> {
+            Simulation simulation = new Simulation(environment, new ClusterShape(4, 0, 4, 3, 1, settings));
+            Cluster cluster = simulation.cluster;
+            List<Digest> digests = saveBlobs(simulation);
+            Digest digest = digests.getLast();
+            List<StorageMachine> holders = cluster.listIntactHolders(digest);
+            String drainedName = holders.get(0).getName();
+            simulation.operator.submitOperation(
+                    cluster.log.findLeader(), OperationType.DRAIN, List.of(drainedName), _ -> {});
+            simulation.waitUntil(
+                    "the node is drained",
+                    TIMEOUT,
+                    () -> cluster.getMap().findNode(drainedName).state() == NodeState.DRAINED);
+            holders.get(1).getDirectory().corruptCopy(digest);
+            assertThat(isSafeToStop(simulation, drainedName)).isTrue();
+
+            holders.get(2).stop(StorageMachine.StopKind.KILL);
+            environment.scheduler.runFor(Duration.ofSeconds(6));
+            for (int count = 0; count < 600 && !isSafeToStop(simulation, drainedName); count++) {
+                environment.scheduler.runFor(Duration.ofMillis(200));
+            }
+
+            assertThat(isSafeToStop(simulation, drainedName)).isTrue();
+            assertThat(holders.get(1).getDirectory().hasIntactCopy(digest)).isTrue();
+        });
+
+        assertThat(result.violation()).isNull();
+    }
+
+    private static boolean isSafeToStop(Simulation simulation, String name) {
+        return simulation.operator.fetchNodeStatuses().orElseThrow().stream()
+                .anyMatch(node -> node.name().equals(name) && node.safeToStop());
+    }
+
+    private static List<Digest> saveBlobs(Simulation simulation) {
+        Client client = new Client(simulation.cluster, simulation.checkers, "client");
+        List<Digest> digests = Stream.generate(() -> simulation.environment.createBlob(100))
+                .limit(600)
+                .toList();
+        digests.forEach(digest -> client.putBlob(digest, _ -> {}));
+        simulation.waitUntil("the writes end", TIMEOUT, client::isIdle);
+        simulation.environment.scheduler.runFor(Duration.ofSeconds(3));
+        return digests;
     }
 }

@@ -79,9 +79,11 @@ enum SeededDefect {
                     "map.getNode(nodeId).isGone() && permitsStop(map, partition, nodeId, filter, counting)",
                     "true")),
     ANY_SYNCED_EPOCH_PERMITS_STOP(
-            "ledger.state.SafetyCheck",
-            "counting.permitsFormerHolderStop(",
-            "CopyCounting.BY_FULL_HOLDER.permitsFormerHolderStop("),
+            new SourcePatch(
+                    "ledger.state.SafetyCheck",
+                    "counting.permitsFormerHolderStop(",
+                    "CopyCounting.BY_FULL_HOLDER.permitsFormerHolderStop("),
+            new SourcePatch("ledger.state.SafetyCheck", "!map.needsIntactCopies(node)", "true")),
     ADMISSION_WITHOUT_SYNC("ledger.state.AdmissionEvidence", "return sync == null", "return true"),
     DECLARATION_OUTLIVES_UPLOAD(
             new SourcePatch("store.LossDeclarations", "&& copy.sequence() == sequence", ""),

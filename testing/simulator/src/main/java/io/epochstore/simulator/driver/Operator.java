@@ -2,6 +2,7 @@ package io.epochstore.simulator.driver;
 
 import io.epochstore.admin.api.AdvisedRequest;
 import io.epochstore.admin.api.ClusterStatus;
+import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationState;
@@ -61,6 +62,11 @@ public final class Operator {
     /** Runs the simulation until the leader has answered. Empty if there is none. */
     public Optional<ClusterStatus> fetchClusterStatus() {
         return callLeader(LedgerAdmin::describeCluster);
+    }
+
+    /** Runs the simulation until the leader has answered. Empty if there is none. */
+    public Optional<List<NodeStatus>> fetchNodeStatuses() {
+        return callLeader(LedgerAdmin::listNodes);
     }
 
     /** Runs the simulation until the leader has answered. Empty if there is none. */
