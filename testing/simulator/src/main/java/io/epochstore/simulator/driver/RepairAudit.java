@@ -1,6 +1,7 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks on the disks that repair and operations proceed while steady faults last. */
 public final class RepairAudit {
@@ -81,6 +83,7 @@ public final class RepairAudit {
                 .anyMatch(node -> !holders.contains(node)
                         && node.state() == NodeState.ACTIVE
                         && hasSpace(node)
+                        && !needsOversizedBackfill(blob, holders, node)
                         && (canReplaceMember(partition)
                                 || map.getAssignment(partition).current().contains(node.id())));
         long awaitedCount = cluster.streamNodes()
@@ -97,6 +100,29 @@ public final class RepairAudit {
                         holders.stream().map(NodeInfo::name).toList(),
                         partition,
                         map.listNames(listHomeIds(partition))));
+    }
+
+    /**
+     * Whether only a backfill that does not fit could give the node a third copy of a blob that a full node has stored before this one
+     * joined. That would fill the node too, and stop its writes.
+     */
+    private boolean needsOversizedBackfill(SavedBlob blob, List<NodeInfo> holders, NodeInfo node) {
+        ClusterMap map = cluster.getMap();
+        int partition = map.getPartition(blob.getDigest());
+        Assignment assignment = map.getAssignment(partition);
+        if (holders.size() < ReplicaSet.WRITE_QUORUM
+                || holders.stream().noneMatch(NodeInfo::isFull)
+                || (assignment.current().contains(node.id()) && !assignment.isDeferred(node.id()))
+                || Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+                        .anyMatch(set -> set.contains(node.id()) && set.startEpoch() <= blob.getEpoch())) {
+            return false;
+        }
+        long missingBytes = checkers.savedBlobs().listGuaranteed().stream()
+                .map(SavedBlob::getDigest)
+                .filter(digest -> map.getPartition(digest) == partition && !hasIntactCopy(node, digest))
+                .mapToLong(digest -> cluster.environment.getContent(digest).length)
+                .sum();
+        return missingBytes > getFreeBytes(node);
     }
 
     /** Whether the node's copy is waited for, because {@code repair_delay} or {@code maintenance_timeout} has not passed. */
@@ -133,7 +159,11 @@ public final class RepairAudit {
     }
 
     private boolean hasSpace(NodeInfo node) {
-        return cluster.getRegisteredMachine(node).getStore().getStatus().freeBytes() > 0;
+        return getFreeBytes(node) > 0;
+    }
+
+    private long getFreeBytes(NodeInfo node) {
+        return cluster.getRegisteredMachine(node).getStore().getStatus().freeBytes();
     }
 
     private boolean hasIntactCopy(NodeInfo node, Digest digest) {
