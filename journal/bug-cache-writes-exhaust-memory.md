@@ -10,5 +10,5 @@
 - **Rejected.** Refusing every request at that limit would fail blob uploads on slow links, whose bytes other budgets already cover. Counting unanswered
   requests misses the bytes that stay queued after a timeout.
 - **Cost.** An omitted replica gets the entry by the handoff, seconds later.
-- **Test.** `SendBacklogTest`, and `EntryReplicationTest.leavesABackloggedReplicaToTheHandoff`, which fails without the fix.
+- **Test.** `SendBacklogTest`, which queues 1 GiB and fails if `isBacklogged` is always false, and `EntryReplicationTest.leavesABackloggedReplicaToTheHandoff`, which fails without the fix.
   `bin/reproduce cache-writes-exhaust-memory` passes.

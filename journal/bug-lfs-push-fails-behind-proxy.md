@@ -25,3 +25,5 @@ Not built:
 proxy that spreads one client over nodes still causes repeated uploads. Neither was run.
 
 **Tests.** `UploadTest.savesADetachedUploadAndAsksOthersToWaitMeanwhile` covers the write and the delay, and only `bin/reproduce lfs-push-fails-behind-proxy` the response.
+That test fails if `Upload.detach` always cancels, as before the fix. `cancelsADetachedUploadWhoseContentIsIncomplete` guards the old behavior, so it passes then. It also passed with an
+incomplete upload left running, which then ended by saving the blob. It now asserts that no node gets the blob, and fails with that change.

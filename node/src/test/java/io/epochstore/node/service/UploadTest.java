@@ -113,9 +113,13 @@ class UploadTest extends ServiceTestBase {
 
         writer.upload.detach();
 
-        assertThat(service.findRetryDelay(List.of(Digest.compute(writer.content))))
-                .isNull();
+        Digest digest = Digest.compute(writer.content);
+        assertThat(service.findRetryDelay(List.of(digest))).isNull();
         waitUntil(() -> service.getBudget().getUsedBytes() == 0);
+        // The writer goes on, so an upload that was not cancelled would save the blob.
+        scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(IntStream.range(0, nodes.size()).filter(nodeId -> holds(nodeId, digest)))
+                .isEmpty();
     }
 
     @Test
