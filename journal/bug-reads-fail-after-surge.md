@@ -29,6 +29,7 @@ A wrong guess was that a node loses its lease: the epoch never changed, and heal
 **Cost.** A distant client that loses its link to a node repeats its pending small reads within the budget or after 3 s, and no longer as soon as it has a relay. While answers take over 0.5 s, a read
 whose first two holders are silent can fail without having asked the third.
 
-**Left.** Reads that start while the backlog drains, in the 5 s after this surge, can still time out, so failures end after about 10 s. Responses that nodes have written to their sockets cannot be withdrawn.
+**Left.** Reads that start while the backlog drains, in the 5 s after this surge, can still time out, so [failures end after about 10 s](bug-reads-fail-briefly-after-surge.md). Responses that nodes have written to their sockets cannot be withdrawn.
 
 **Tests.** `SaturatedLinkTest`, and `bin/reproduce reads-fail-after-surge`, which needs 4 idle CPUs. Its margin is small: the last failures come 8 to 10 s after the surge, and it permits 10 s.
+In a later run on a busy machine it failed, with 1 failed read of 2,767 from 10 s on.

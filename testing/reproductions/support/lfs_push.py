@@ -16,10 +16,11 @@ user root; pid nginx.pid; error_log nginx.log;
 events {}
 http {
     access_log off;
+    upstream nodes { %s }
     server {
         listen %s;
         location / {
-            proxy_pass %s/;
+            proxy_pass http://nodes/;
             proxy_http_version 1.1;
             proxy_request_buffering off;
             proxy_buffering off;
@@ -33,15 +34,16 @@ http {
 """
 
 
-def start_nginx(directory: Path, node_url: str) -> str:
+def start_nginx(directory: Path, node_urls: list[str]) -> str:
     """Returns the proxy's URL. It ends with the PID namespace of bin/reproduce."""
     path = directory / "nginx.conf"
-    path.write_text(NGINX_CONFIGURATION % (PROXY_ADDRESS, node_url, "600s" if IS_CONTROL else "60s"))
+    servers = " ".join(f"server {url.removeprefix('http://')};" for url in node_urls)
+    path.write_text(NGINX_CONFIGURATION % (servers, PROXY_ADDRESS, "600s" if IS_CONTROL else "60s"))
     subprocess.run(["nginx", "-p", directory, "-c", path], check=True)
     return f"http://{PROXY_ADDRESS}"
 
 
-def check_push(has_proxy: bool, timeout_s: int) -> None:
+def check_push(has_proxy: bool, timeout_s: int, upstream_count: int = 1) -> None:
     with start_fault_cluster(3) as cluster:
         names = cluster.list_names()
         DelayingProxy(cluster, names, [cluster.list_ports(name)[0] for name in names], bytes_per_second=0.7e6)
@@ -69,8 +71,8 @@ def check_push(has_proxy: bool, timeout_s: int) -> None:
         run_git("lfs", "install", "--local")
         run_git("lfs", "track", "*.exr")
         run_git("remote", "add", "origin", cluster.get_url("node-1") + "/unused.git")
-        url = cluster.get_url("node-1")
-        run_git("config", "lfs.url", (start_nginx(repository.parent, url) if has_proxy else url) + "/lfs")
+        urls = [cluster.get_url(f"node-{number}") for number in range(1, upstream_count + 1)]
+        run_git("config", "lfs.url", (start_nginx(repository.parent, urls) if has_proxy else urls[0]) + "/lfs")
         if IS_CONTROL:
             run_git("config", "lfs.activitytimeout", "600")
         (repository / "frame.exr").write_bytes(content := os.urandom(240_000_000))
