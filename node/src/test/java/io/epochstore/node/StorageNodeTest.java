@@ -136,7 +136,7 @@ class StorageNodeTest extends NodeTestBase {
     }
 
     @Test
-    void forwardedWriteOmitsBackloggedMembers() {
+    void forwardedWriteOmitsABackloggedMember() {
         Forward forward = new Forward(500, new Put(firstEpoch, DIGEST, CONTENT));
         network.setMessageFilter((_, target, message) -> {
             assertThat(message instanceof Put && target.equals(getEndpoint(2)))
@@ -145,12 +145,23 @@ class StorageNodeTest extends NodeTestBase {
             return false;
         });
 
-        transports.get(getEndpoint(0)).setBackloggedTargets(Set.of(getEndpoint(1), getEndpoint(2)));
-        assertFailure(call(0, forward), ErrorCode.OVERLOADED);
-
         transports.get(getEndpoint(0)).setBackloggedTargets(Set.of(getEndpoint(2)));
         assertThat(call(0, forward)).isInstanceOf(Response.Saved.class);
         waitUntil(() -> holds(2, DIGEST));
+    }
+
+    @Test
+    void forwardedWriteAwaitsAllMembersIfTwoAreBacklogged() {
+        transports.get(getEndpoint(0)).setBackloggedTargets(Set.of(getEndpoint(1), getEndpoint(2)));
+        loops.get(2).pause();
+
+        List<Response> responses = sendRequest(0, new Forward(5000, new Put(firstEpoch, DIGEST, CONTENT)));
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(List.of(0, 1)).allMatch(nodeId -> holds(nodeId, DIGEST));
+        assertThat(responses).isEmpty();
+        loops.get(2).resume();
+        assertThat(awaitResponse(responses)).isInstanceOf(Response.Saved.class);
     }
 
     @Test

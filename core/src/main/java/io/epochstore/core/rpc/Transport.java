@@ -36,8 +36,7 @@ public interface Transport {
     }
 
     /**
-     * Whether the connection's unsent bytes exceed its share of the process's memory for them. A write that is answered before all
-     * of its copies are sent must omit such a target, since no request's budget covers those bytes any longer.
+     * Whether the connection's unsent bytes exceed its share of the process's memory for them. See {@link WriteTargets}.
      */
     default boolean isBacklogged(Endpoint target, Lane lane) {
         return false;

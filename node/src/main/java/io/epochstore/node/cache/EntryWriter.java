@@ -11,6 +11,7 @@ import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.EntryRequest.WriteEntryChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.rpc.WriteTargets;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.ArrayList;
@@ -107,6 +108,7 @@ public final class EntryWriter {
         private final Consumer<@Nullable Failed> callback;
         private final List<Endpoint> acknowledgers = new ArrayList<>();
         private int pendingCount;
+        private boolean awaitsAll;
         private @Nullable EntryHeader newerWrite;
         private Failed failure = NO_REPLICA;
         private EventLoop.@Nullable Timer stragglerTimer;
@@ -122,16 +124,10 @@ public final class EntryWriter {
         void start() {
             var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
             var request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
-            List<Endpoint> targets = replicas.stream()
-                    .filter(replica -> !client.transport().isBacklogged(replica, request.getLane()))
-                    .toList();
-            if (targets.isEmpty()) {
-                callback.accept(
-                        new Failed(ErrorCode.OVERLOADED, "the send queues to all replicas of the key are full"));
-                return;
-            }
-            pendingCount = targets.size();
-            for (Endpoint replica : targets) {
+            WriteTargets targets = WriteTargets.selectTargets(client.transport(), replicas, request.getLane());
+            pendingCount = targets.endpoints().size();
+            awaitsAll = targets.awaitsAll();
+            for (Endpoint replica : targets.endpoints()) {
                 client.transport()
                         .sendRequest(
                                 replica,
@@ -155,6 +151,9 @@ public final class EntryWriter {
             if (response instanceof Response.Entry entry
                     && (newerWrite == null || entry.header().isNewerThan(newerWrite.id()))) {
                 newerWrite = entry.header();
+            }
+            if (awaitsAll && pendingCount > 0) {
+                return;
             }
             if (pendingCount == 0 || (isLast && acknowledgers.size() >= ReplicaSet.WRITE_QUORUM)) {
                 finish();

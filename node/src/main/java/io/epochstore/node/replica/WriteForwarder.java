@@ -11,6 +11,8 @@ import io.epochstore.core.message.BlobRequest.Write;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.RequestHandler;
+import io.epochstore.core.rpc.WriteTargets;
+import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.membership.NodeContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -53,23 +55,17 @@ public final class WriteForwarder {
             responder.accept(context.view().createFailure(ErrorCode.UNAVAILABLE, "too few replicas are live"));
             return;
         }
-        if (!(write instanceof StageChunk)) {
-            members = members.stream()
-                    .filter(member -> !context.transport().isBacklogged(member.endpoint(), write.getLane()))
-                    .toList();
-        }
-        if (members.size() < ReplicaSet.WRITE_QUORUM) {
-            responder.accept(
-                    context.view().createFailure(ErrorCode.OVERLOADED, "the send queues to replicas are full"));
-            return;
-        }
-        Tally tally = new Tally(assignment, members.size(), responder);
+        List<Endpoint> endpoints = members.stream().map(NodeInfo::endpoint).toList();
+        WriteTargets targets = write instanceof StageChunk
+                ? new WriteTargets(endpoints, true)
+                : WriteTargets.selectTargets(context.transport(), endpoints, write.getLane());
+        Tally tally = new Tally(assignment, targets, responder);
         int selfId = context.view().getSelf().id();
         for (NodeInfo member : members) {
             // Every acknowledgment is a response on the wire, where the simulator checks it. A chunk has none.
             if (member.id() == selfId && write instanceof StageChunk) {
                 localHandler.handleRequest(write, response -> tally.addLocalResponse(selfId, response));
-            } else {
+            } else if (targets.endpoints().contains(member.endpoint())) {
                 context.transport()
                         .sendRequest(
                                 member.endpoint(),
@@ -85,6 +81,7 @@ public final class WriteForwarder {
     private final class Tally {
         private final Assignment assignment;
         private final Consumer<Response> responder;
+        private final boolean awaitsAll;
         private int pendingCount;
         private int storedCount;
         private int presentCount;
@@ -98,9 +95,10 @@ public final class WriteForwarder {
         private Response localResponse = Response.DONE;
         private @Nullable Response failure;
 
-        Tally(Assignment assignment, int memberCount, Consumer<Response> responder) {
+        Tally(Assignment assignment, WriteTargets targets, Consumer<Response> responder) {
             this.assignment = assignment;
-            this.pendingCount = memberCount;
+            pendingCount = targets.endpoints().size();
+            awaitsAll = targets.awaitsAll();
             this.responder = responder;
         }
 
@@ -123,7 +121,7 @@ public final class WriteForwarder {
                 failure =
                         refusal.epoch() > 0 ? refusal : new Response.Failure(ErrorCode.UNAVAILABLE, refusal.message());
             }
-            if (storedCount >= ReplicaSet.WRITE_QUORUM) {
+            if (storedCount >= ReplicaSet.WRITE_QUORUM && !(awaitsAll && pendingCount > 0)) {
                 long waitNanos = firstStoredNanos
                         + Limits.MAX_TIE_BREAK_NANOS
                         - context.loop().readNanos();

@@ -187,6 +187,22 @@ class EntryReplicationTest {
     }
 
     @Test
+    void awaitsAllReplicasIfTwoAreBacklogged() {
+        nodes.get(GATEWAY_ID).transport().setBackloggedTargets(Set.of(getEndpoint(1), getEndpoint(2)));
+        nodes.get(2).loop().pause();
+        List<Failed> results = new ArrayList<>();
+
+        getClient().writeValue(KEY, createValue(10), results::add);
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(listEntryCounts()).containsExactly(1, 1, 0, 0, 0, 0);
+        assertThat(results).isEmpty();
+        nodes.get(2).loop().resume();
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(results).containsExactly((Failed) null);
+    }
+
+    @Test
     void succeedsWithOneReplicaAndFailsWithNone() {
         nodes.get(0).loop().kill();
         nodes.get(1).loop().pause();
