@@ -1,6 +1,6 @@
 # Which limits of the failure model can be removed
 
-`docs/guarantees.md` names three faults that can still give a wrong answer. Each was checked against the code. The arguments compare two
+`docs/guarantees.md` named three faults that could give a wrong answer. Each was checked against the code. The arguments compare two
 histories that leave every reachable process in the same state: no rule can answer them differently.
 
 ## Two faulty copies of a blob
@@ -33,8 +33,7 @@ majority, if all nodes with its mark are silent.
 Three cut-off members answer "absent" under leases that have expired by everyone else's clock.
 
 - **A suspended machine** stops its monotonic clock, but the kernel advances the wall clock when it resumes. A lease now also ends after 2 s
-  of the wall clock (`EpochLeaseTest.losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows`, which fails without that). A step of that clock only costs a read of the
-  ledger for each miss, until the next renewal.
+  of the wall clock (`EpochLeaseTest.losesItsLeaseAfterASuspensionThatOnlyTheWallClockShows`, which fails without that).
 - **If both clocks are slow or stopped** on all three machines, no lease is safe: their state equals that of an earlier moment.
 
-The second case is [open, and has a known fix](bug-frozen-replicas-answer-not-found.md).
+So ["not found" no longer uses the lease](bug-frozen-replicas-answer-not-found.md).

@@ -16,8 +16,6 @@ final class AbsenceProof {
     private final ClusterMap map;
     private final Assignment assignment;
     private final List<Integer> absentNodeIds = new ArrayList<>(ReplicaSet.SIZE);
-    private int currentMemberCount;
-    private boolean lacksLease;
 
     AbsenceProof(ClusterMap map, Assignment assignment) {
         this.map = map;
@@ -25,25 +23,20 @@ final class AbsenceProof {
     }
 
     /** Records an answer to a request that was sent after the operation began. Only a node's first answer counts. */
-    void recordAbsent(int nodeId, boolean hasLease) {
-        if (absentNodeIds.contains(nodeId)) {
-            return;
-        }
-        absentNodeIds.add(nodeId);
-        if (assignment.current().contains(nodeId)) {
-            currentMemberCount++;
-            lacksLease |= !hasLease;
+    void recordAbsent(int nodeId) {
+        if (!absentNodeIds.contains(nodeId)) {
+            absentNodeIds.add(nodeId);
         }
     }
 
     /**
-     * Whether the nodes that answered cover every set, and the map is fresh. The three current members show that only with
-     * their leases, since a second process of one name or a declared loss lets writes bypass all of them.
+     * Whether the nodes that answered cover every set, and the map is fresh. Only the ledger can show the latter: a second
+     * process of one name or a declared loss lets writes bypass all three members, whose clocks may have stopped meanwhile.
      *
      * @param freshEpoch the result of a linearizable ledger read that began after the operation did, or 0
      */
     boolean provesAbsent(long freshEpoch) {
-        boolean isMapFresh = freshEpoch == map.epoch() || (!lacksLease && currentMemberCount == ReplicaSet.SIZE);
+        boolean isMapFresh = freshEpoch == map.epoch();
         return isMapFresh && isCovered();
     }
 
@@ -51,11 +44,6 @@ final class AbsenceProof {
         // A set whose members are all declared lost has an empty cover, but "not found" still needs at least one
         // answer.
         return !absentNodeIds.isEmpty() && CoverRule.coversAllSets(map, assignment, absentNodeIds::contains);
-    }
-
-    /** Whether a current member has answered without an epoch lease, so that only the ledger can show the map to be fresh. */
-    boolean lacksLease() {
-        return lacksLease;
     }
 
     /** Whether a cover is missing although all have answered but gone members and former holders that are not up. */

@@ -135,8 +135,8 @@ final class ExistenceCheck extends LookupOperation {
             decideEntry(entry, Verdict.SAVED);
             return;
         }
-        Peer holder = answers.findPeer(Answer.ACKNOWLEDGED, 0);
-        holder = holder == null ? answers.findPeer(Answer.HELD, 0) : holder;
+        Peer holder = answers.findPeer(Answer.ACKNOWLEDGED);
+        holder = holder == null ? answers.findPeer(Answer.HELD) : holder;
         if (holder == null && checkAbsence(answers)) {
             decideEntry(entry, Verdict.MISSING);
             return;
@@ -209,9 +209,7 @@ final class ExistenceCheck extends LookupOperation {
             Answer answer = accepted == null
                     ? Answer.FAILED
                     : convertToAnswer(accepted.holdings().get(index));
-            digestQuery
-                    .answers()
-                    .recordAnswer(digestQuery.peerIndex(), answer, accepted != null && accepted.hasLease());
+            digestQuery.answers().recordAnswer(digestQuery.peerIndex(), answer);
             advanceEntry(digestQuery.entry());
         }
         sendRequests();

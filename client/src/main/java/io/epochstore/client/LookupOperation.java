@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.ErrorCode;
@@ -8,14 +9,21 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.runtime.Lane;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** An operation that may have to prove a blob absent, and so may need a linearizable read of the ledger's epoch (P6). */
 abstract class LookupOperation extends ClientOperation {
     static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The nodes with an unanswered {@link GetFreshEpoch}. While the ledger elects a leader, repeating it would only add load. */
+    private final List<Peer> pendingPeers = new ArrayList<>();
+
     private long freshEpoch;
+
+    /** The index in the route from which the next node for a ledger read is searched. */
+    private int nextPeerIndex;
 
     /** The route epoch for which the ledger has been asked since the last tick, or 0. */
     private long requestedEpoch;
@@ -24,21 +32,15 @@ abstract class LookupOperation extends ClientOperation {
         super(context, tickQueue);
     }
 
-    /** Whether {@code answers} prove the blob absent. Starts the ledger read as soon as the proof is likely to need it. */
+    /** Whether {@code answers} prove the blob absent. Starts the ledger read at the first "absent", to overlap the other requests. */
     final boolean checkAbsence(ReplicaAnswers answers) {
         if (answers.getProof().provesAbsent(freshEpoch)) {
-            return true;
+            // A node outside the cover may hold the only copy of a failed write, so its answer is awaited for one tick.
+            return isOverdue() || !answers.expectsPromptAnswer();
         }
         long routeEpoch = answers.route.getEpoch();
-        if (freshEpoch < routeEpoch
-                && requestedEpoch != routeEpoch
-                && answers.countAnswers(Answer.ABSENT) > 0
-                && (isOverdue() || answers.needsLedgerRead())) {
-            requestedEpoch = routeEpoch;
-            // A node that has just answered is known to be reachable.
-            int startIndex = context.loop.getRandom().nextInt(answers.route.getPeerCount());
-            Objects.requireNonNull(answers.findPeer(Answer.ABSENT, startIndex))
-                    .sendRequest(Lane.INTERACTIVE, new GetFreshEpoch(), REQUEST_TIMEOUT_NANOS, this::handleFreshEpoch);
+        if (freshEpoch < routeEpoch && requestedEpoch != routeEpoch) {
+            requestFreshEpoch(answers);
         }
         return false;
     }
@@ -62,7 +64,28 @@ abstract class LookupOperation extends ClientOperation {
         return new Failed(code, failure.message());
     }
 
-    private void handleFreshEpoch(Response response) {
+    /** Asks the next node that has answered "absent", and so is known to be reachable, unless all of those are pending. */
+    private void requestFreshEpoch(ReplicaAnswers answers) {
+        Route route = answers.route;
+        for (int step = 0; step < route.getPeerCount(); step++) {
+            int index = (nextPeerIndex + step) % route.getPeerCount();
+            Peer peer = route.getPeer(index);
+            if (answers.getAnswer(index) == Answer.ABSENT && !pendingPeers.contains(peer)) {
+                requestedEpoch = route.getEpoch();
+                nextPeerIndex = index + 1;
+                pendingPeers.add(peer);
+                peer.sendRequest(
+                        Lane.INTERACTIVE,
+                        new GetFreshEpoch(),
+                        REQUEST_TIMEOUT_NANOS,
+                        response -> handleFreshEpoch(peer, response));
+                return;
+            }
+        }
+    }
+
+    private void handleFreshEpoch(Peer peer, Response response) {
+        pendingPeers.remove(peer);
         if (isFinished()) {
             return;
         }

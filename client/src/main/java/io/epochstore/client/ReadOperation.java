@@ -447,10 +447,10 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             if (response instanceof Absent) {
                 handleAbsentResponse();
             }
-            if (response instanceof Absent(long epoch, boolean hasLease) && checkEpoch(epoch, current.route)) {
-                current.recordAnswer(index, Answer.ABSENT, hasLease);
+            if (response instanceof Absent absent && checkEpoch(absent.epoch(), current.route)) {
+                current.recordAnswer(index, Answer.ABSENT);
             } else {
-                current.recordAnswer(index, Answer.FAILED, false);
+                current.recordAnswer(index, Answer.FAILED);
             }
             advance();
         });

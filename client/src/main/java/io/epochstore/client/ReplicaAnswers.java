@@ -54,10 +54,10 @@ final class ReplicaAnswers {
         return wasAsked[index];
     }
 
-    void recordAnswer(int index, Answer answer, boolean hasLease) {
+    void recordAnswer(int index, Answer answer) {
         answers[index] = answer;
         if (answer == Answer.ABSENT) {
-            getProof().recordAbsent(route.getPeer(index).getNodeId(), hasLease);
+            getProof().recordAbsent(route.getPeer(index).getNodeId());
         }
     }
 
@@ -97,11 +97,10 @@ final class ReplicaAnswers {
         return count;
     }
 
-    /** Returns the first node with this answer, searching cyclically from {@code startIndex}, or null. */
+    /** Returns the first node with this answer, or null. */
     @Nullable
-    Peer findPeer(Answer expected, int startIndex) {
-        for (int step = 0; step < answers.length; step++) {
-            int index = (startIndex + step) % answers.length;
+    Peer findPeer(Answer expected) {
+        for (int index = 0; index < answers.length; index++) {
             if (answers[index] == expected) {
                 return route.getPeer(index);
             }
@@ -158,16 +157,6 @@ final class ReplicaAnswers {
             hasUnaskedNode |= !wasAsked[index];
         }
         return hasUnaskedNode;
-    }
-
-    /** Whether some current member is unlikely to answer "absent" soon and with a lease. */
-    boolean needsLedgerRead() {
-        for (int index = 0; index < ReplicaSet.SIZE; index++) {
-            if (answers[index] == Answer.FAILED || (answers[index] != Answer.ABSENT && route.isAvoided(index))) {
-                return true;
-            }
-        }
-        return getProof().lacksLease();
     }
 
     /** P3: two current members have acknowledged a durable copy in one epoch. */

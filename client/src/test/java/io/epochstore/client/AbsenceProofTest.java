@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** P6 in reads and existence checks: epoch leases, {@code FAILED} members and former holders. */
+/** P6 in reads and existence checks: the ledger read, {@code FAILED} members and former holders. */
 class AbsenceProofTest {
     private static final Digest ABSENT = new Digest(1, 2, 3, 4);
     private static final int FORMER_HOLDER_ID = 4;
@@ -39,11 +39,9 @@ class AbsenceProofTest {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void needsTheLedgerIfAMemberHasNoLease(int nodeId) {
+    @Test
+    void needsTheLedgerAlthoughAllMembersClaimALease() {
         client.adoptMap(cluster.getMap());
-        cluster.getReplica(nodeId).hasLease = false;
         assertProvenAbsent();
         assertThat(cluster.countRequests(GetFreshEpoch.class)).isEqualTo(3);
 
@@ -51,13 +49,40 @@ class AbsenceProofTest {
         assertUndecided();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2", "1, 3", "2, 3"})
+    void oneMemberThatReachesTheLedgerSuffices(int firstNodeId, int secondNodeId) {
+        client.adoptMap(cluster.getMap());
+        cluster.failRequests(GetFreshEpoch.class, ErrorCode.NO_QUORUM, firstNodeId, secondNodeId);
+
+        assertProvenAbsent();
+
+        assertThat(cluster.countRequests(GetFreshEpoch.class)).isLessThanOrEqualTo(9);
+    }
+
     @Test
-    void ordinaryMissAsksOnlyTheThreeMembers() {
+    void slowLedgerReadIsRequestedOnceFromEachMember() {
+        client.adoptMap(cluster.getMap());
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            cluster.delayResponses(nodeId, request -> Duration.ofMillis(request instanceof GetFreshEpoch ? 90 : 0));
+        }
+
+        assertThat(getBlob(ABSENT)).isEqualTo(new GetResult.NotFound());
+
+        assertThat(cluster.countRequests(GetFreshEpoch.class)).isEqualTo(3);
+    }
+
+    @Test
+    void ordinaryMissAsksOnlyTheThreeMembersAndReadsTheLedgerOnce() {
         publishEpoch(UnaryOperator.identity());
 
         assertProvenAbsent();
 
-        assertThat(cluster.replicas.stream().map(replica -> replica.countRequests(Request.class)))
+        assertThat(cluster.countRequests(GetFreshEpoch.class)).isEqualTo(3);
+        assertThat(cluster.countRequests(Request.class)).isEqualTo(12);
+        assertThat(cluster.replicas.stream()
+                        .map(replica ->
+                                replica.countRequests(Request.class) - replica.countRequests(GetFreshEpoch.class)))
                 .containsExactly(3L, 3L, 3L, 0L, 0L);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
+import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -35,7 +36,10 @@ class ExistenceCheckTest {
         }
 
         assertThat(cluster.findMissing(digests)).isEqualTo(new ExistenceResult.Checked(expectedMissing, List.of()));
-        assertThat(cluster.countRequests(Request.class)).isEqualTo(cluster.countRequests(CheckDigests.class));
+        long ledgerReadCount = cluster.countRequests(GetFreshEpoch.class);
+        assertThat(ledgerReadCount).as("one for each slice").isEqualTo(Math.ceilDiv(Limits.MAX_BATCH_DIGESTS, 2048));
+        assertThat(cluster.countRequests(Request.class))
+                .isEqualTo(cluster.countRequests(CheckDigests.class) + ledgerReadCount);
 
         digests.add(ABSENT);
         ScriptedCluster.assertFailed(cluster.findMissing(digests), ErrorCode.TOO_LARGE);

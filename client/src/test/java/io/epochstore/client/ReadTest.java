@@ -136,10 +136,10 @@ class ReadTest {
     }
 
     @Test
-    void answersNotFoundFromThreeMembersWithoutTheLedger() {
+    void answersNotFoundFromThreeMembersAndOneLedgerRead() {
         assertThat(cluster.get(digest)).isEqualTo(NOT_FOUND);
         assertThat(cluster.countRequests(ReadInline.class)).isEqualTo(3);
-        assertThat(cluster.countRequests(GetFreshEpoch.class)).isZero();
+        assertThat(cluster.countRequests(GetFreshEpoch.class)).isOne();
     }
 
     @Test

@@ -58,6 +58,9 @@ import java.util.stream.IntStream;
 
 /** An in-memory storage node that follows the replica's side of P3 and P6, unless a test overrides its answers. */
 final class ScriptedReplica implements RequestHandler {
+    /** As a node of release 0.2.0 does. The client must not rely on it. */
+    private static final boolean CLAIMS_LEASE = true;
+
     final int nodeId;
     final Map<Digest, byte[]> blobs = new HashMap<>();
     final List<Request> requests = new ArrayList<>();
@@ -69,8 +72,6 @@ final class ScriptedReplica implements RequestHandler {
 
     /** The offset at which every blob has a wrong byte that only a verification of its record detects, or -1. */
     volatile long flippedOffset = -1;
-
-    boolean hasLease = true;
 
     /** Returns the response to a request, or null for the normal one. */
     Function<Request, Response> override = _ -> null;
@@ -167,7 +168,7 @@ final class ScriptedReplica implements RequestHandler {
                         check.digests().stream()
                                 .map(digest -> getHolding(digest, check.shouldVerify()))
                                 .toList(),
-                        hasLease);
+                        CLAIMS_LEASE);
             default -> new Failure(ErrorCode.INVALID_REQUEST, "not a client request");
         };
     }
@@ -182,7 +183,7 @@ final class ScriptedReplica implements RequestHandler {
     private Response readRange(Read read) {
         byte[] content = blobs.get(read.digest());
         if (content == null) {
-            return new Absent(catchUp(read.epoch()), hasLease);
+            return new Absent(catchUp(read.epoch()), CLAIMS_LEASE);
         }
         if (corruptDigests.contains(read.digest()) && read.maxLength() > 0) {
             return new Failure(ErrorCode.DAMAGED_COPY, history.getEpoch(), "damaged");

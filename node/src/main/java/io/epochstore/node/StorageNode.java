@@ -131,7 +131,7 @@ public final class StorageNode implements RequestHandler {
         registrar = new Registrar(context, config, directory, majorityCheck, retirement::startHandover, this::stopNode);
 
         controlHandler = new ControlHandler(context, registrar, lease);
-        readHandler = new ReadHandler(context, lease, config.cacheBytes(), readMeter, sync::recordClientLatency);
+        readHandler = new ReadHandler(context, config.cacheBytes(), readMeter, sync::recordClientLatency);
         var confirmedCopies = new ConfirmedCopies(context, lease);
         existenceHandler = new ExistenceHandler(context, lease, majorityCheck.getFence(), confirmedCopies);
         retryMeter = new RetryMeter(loop);

@@ -19,6 +19,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Holdings;
+import io.epochstore.core.message.Response.Inventory;
 import io.epochstore.core.message.Response.Stored;
 import io.epochstore.core.settings.Settings;
 import java.time.Duration;
@@ -59,6 +60,24 @@ class EpochLeaseTest extends NodeTestBase {
         ScriptedLedger.MEMBERS.forEach(network::reconnect);
         scheduler.runFor(LEASE_DURATION);
         assertLease(true);
+    }
+
+    /** A client of release 0.2.0 would skip its ledger read, and the lease may have outlasted its epoch on stopped clocks. */
+    @Test
+    void claimsNoLeaseInAnAbsentAnswer() {
+        assertLease(true);
+
+        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, false));
+        assertThat(call(0, new CheckDigests(firstEpoch, List.of(DIGEST), false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ABSENT), false));
+    }
+
+    @Test
+    void givesNoFreshEpochFromItsLease() {
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        assertLease(true);
+
+        assertFailure(call(0, new BlobRequest.GetFreshEpoch()), ErrorCode.NO_QUORUM);
     }
 
     @Test
@@ -107,11 +126,11 @@ class EpochLeaseTest extends NodeTestBase {
         waitUntil(loops.getFirst()::isPaused);
         scheduler.runFor(LEASE_DURATION);
         ScriptedLedger.MEMBERS.forEach(network::isolate);
-        List<Response> responses = sendRequest(0, new ReadInline(firstEpoch, DIGEST));
+        List<Response> responses = sendRequest(0, new Request.GetInventory());
         scheduler.runFor(Duration.ofMillis(10));
         loops.getFirst().resume();
 
-        assertThat(awaitResponse(responses)).isEqualTo(new Absent(firstEpoch, false));
+        assertThat(((Inventory) awaitResponse(responses)).hasEpochLease()).isFalse();
     }
 
     @Test
@@ -169,10 +188,12 @@ class EpochLeaseTest extends NodeTestBase {
         waitUntil(() -> holds(1, refusedDigest));
 
         assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))
-                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), true));
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
+        assertThat(hasLease(1)).isTrue();
         assertFailure(awaitResponse(responses), ErrorCode.NO_QUORUM);
         scheduler.runFor(LEASE_DURATION);
 
+        assertThat(hasLease(1)).isFalse();
         assertThat(call(1, new CheckDigests(firstEpoch, List.of(DIGEST, refusedDigest), false)))
                 .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ACKNOWLEDGED, Holding.HELD), false));
     }
@@ -260,6 +281,7 @@ class EpochLeaseTest extends NodeTestBase {
         scheduler.runFor(LEASE_DURATION);
 
         for (int nodeId : nodeIds) {
+            assertThat(hasLease(nodeId)).isFalse();
             assertThat(call(nodeId, new CheckDigests(firstEpoch, List.of(DIGEST, lateDigest), false)))
                     .isEqualTo(new Holdings(firstEpoch, List.of(expectedHolding, Holding.HELD), false));
         }
@@ -278,8 +300,10 @@ class EpochLeaseTest extends NodeTestBase {
     }
 
     private void assertLease(boolean expectedHasLease) {
-        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, expectedHasLease));
-        assertThat(call(0, new CheckDigests(firstEpoch, List.of(DIGEST), false)))
-                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ABSENT), expectedHasLease));
+        assertThat(hasLease(0)).isEqualTo(expectedHasLease);
+    }
+
+    private boolean hasLease(int nodeId) {
+        return ((Inventory) call(nodeId, new Request.GetInventory())).hasEpochLease();
     }
 }

@@ -50,7 +50,9 @@ class NodeStartTest extends NodeTestBase {
         assertThat(call(0, new ReadInline(epoch, DIGEST))).isInstanceOf(Content.class);
 
         scheduler.runFor(Duration.ofMillis(200));
-        assertThat(call(0, new ReadInline(epoch, absentDigest))).isEqualTo(new Absent(epoch, true));
+        assertThat(call(0, new ReadInline(epoch, absentDigest))).isEqualTo(new Absent(epoch, false));
+        assertThat(((Response.Inventory) call(0, new Request.GetInventory())).hasEpochLease())
+                .isTrue();
     }
 
     @Test

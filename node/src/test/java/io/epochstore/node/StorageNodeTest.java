@@ -224,7 +224,7 @@ class StorageNodeTest extends NodeTestBase {
         network.isolate(ScriptedLedger.MEMBERS.getFirst());
         startNode(4);
         assertFailure(call(4, new ReadInline(0, DIGEST)), ErrorCode.UNAVAILABLE);
-        assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, true));
+        assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, false));
     }
 
     @Test

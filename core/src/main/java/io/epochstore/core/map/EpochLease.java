@@ -2,7 +2,7 @@ package io.epochstore.core.map;
 
 import java.util.concurrent.TimeUnit;
 
-/** P6: a node holds an epoch lease while its epoch is at least the result of a recent linearizable read. */
+/** P3, P9: a node holds an epoch lease while its epoch is at least the result of a recent linearizable read. */
 public final class EpochLease {
     /** How long a lease lasts, from the start of the read. */
     public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -139,18 +139,30 @@ public sealed interface Response {
     /**
      * The node had no copy at {@code epoch}, which is at least the request's.
      *
-     * @param hasLease whether it held an epoch lease at that moment (P6)
+     * @param hasLease true only from release 0.2.0, whose clients skip the ledger read of P6 if three members set it
      */
     @Tag(11)
-    record Absent(long epoch, boolean hasLease) implements Response {}
+    record Absent(long epoch, boolean hasLease) implements Response {
+        public Absent(long epoch) {
+            this(epoch, false);
+        }
+    }
 
     /** The node's copy is durable, and acknowledged in the request's {@code epoch}. */
     @Tag(12)
     record Stored(long epoch, boolean wasPresent) implements Response {}
 
-    /** One answer for each digest of the request, in order, all at {@code epoch}. */
+    /**
+     * One answer for each digest of the request, in order, all at {@code epoch}.
+     *
+     * @param hasLease as in {@link Absent}
+     */
     @Tag(13)
-    record Holdings(long epoch, List<Holding> holdings, boolean hasLease) implements Response {}
+    record Holdings(long epoch, List<Holding> holdings, boolean hasLease) implements Response {
+        public Holdings(long epoch, List<Holding> holdings) {
+            this(epoch, holdings, false);
+        }
+    }
 
     /** No epoch above {@code epoch} was committed when the request arrived. */
     @Tag(14)

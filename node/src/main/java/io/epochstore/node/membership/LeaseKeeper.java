@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * P6: renews the node's {@link EpochLease}. No timer ends a lease: each use reads the clock, because after a pause a
+ * P3, P9: renews the node's {@link EpochLease}. No timer ends a lease: each use reads the clock, because after a pause a
  * request can be served before any timer runs.
  */
 public final class LeaseKeeper {

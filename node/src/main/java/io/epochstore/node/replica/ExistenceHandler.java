@@ -62,11 +62,10 @@ public final class ExistenceHandler {
     private Holdings createHoldings(CheckDigests request, Predicate<Digest> isIntact) {
         LocalView view = context.view();
         boolean mayAnswerAbsent = view.mayAnswerAbsent(request.epoch());
-        boolean hasLease = lease.hasLease();
         // A verified check replaces an upload. Without a lease, the node's loss may have been declared.
         boolean isInService = view.isAtLeast(request.epoch())
                 && fence.findRefusal(view.getReportedEpoch()) == null
-                && (hasLease || !request.shouldVerify() || request.isLeaseOptional());
+                && (lease.hasLease() || !request.shouldVerify() || request.isLeaseOptional());
         List<Holding> holdings = new ArrayList<>(request.digests().size());
         for (Digest digest : request.digests()) {
             holdings.add(
@@ -79,7 +78,7 @@ public final class ExistenceHandler {
                         case PENDING, DAMAGED -> Holding.UNKNOWN;
                     });
         }
-        return new Holdings(view.getReportedEpoch(), holdings, hasLease);
+        return new Holdings(view.getReportedEpoch(), holdings);
     }
 
     private boolean mayAcknowledge(Digest digest) {

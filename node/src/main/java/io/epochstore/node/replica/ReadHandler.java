@@ -9,7 +9,6 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
-import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.ReadResult;
@@ -44,17 +43,14 @@ public final class ReadHandler {
     }
 
     private final NodeContext context;
-    private final LeaseKeeper lease;
     private final HotBlobCache cache;
     private final DemandMeter demand = new DemandMeter();
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
     private final Set<Digest> reportedDigests = new HashSet<>();
 
-    public ReadHandler(
-            NodeContext context, LeaseKeeper lease, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
+    public ReadHandler(NodeContext context, long cacheBytes, TrafficMeter meter, LongConsumer latencyListener) {
         this.context = context;
-        this.lease = lease;
         this.cache = new HotBlobCache(
                 Math.clamp(cacheBytes / HotBlobCache.PAGE_BYTES, 2, Integer.MAX_VALUE),
                 context.store()::getRemovalCount,
@@ -184,7 +180,7 @@ public final class ReadHandler {
                 LocalView view = context.view();
                 responder.accept(
                         view.mayAnswerAbsent(epoch)
-                                ? new Absent(view.getReportedEpoch(), lease.hasLease())
+                                ? new Absent(view.getReportedEpoch())
                                 : view.createLagFailure(epoch));
             } else if (attemptCount == MAX_ATTEMPTS) {
                 fail(ErrorCode.UNAVAILABLE, "is " + state);

@@ -69,7 +69,14 @@ enum SeededDefect {
             "node.sync.ReleaseConfirmer",
             "verifier.verifyCopies(unverified, this::isCancelled, this::startRound);",
             "finish(true);"),
-    NOT_FOUND_WITHOUT_LEASE("client.AbsenceProof", "!lacksLease &&", ""),
+    NOT_FOUND_FROM_THREE_MEMBERS_WITHOUT_LEDGER_READ(
+            "client.AbsenceProof",
+            "freshEpoch == map.epoch();",
+            "freshEpoch == map.epoch() || absentNodeIds.stream().filter(assignment.current()::contains).count() == 3;"),
+    ABSENT_ANSWER_CLAIMS_LEASE(
+            "node.replica.ReadHandler",
+            "new Absent(view.getReportedEpoch())",
+            "new Absent(view.getReportedEpoch(), true)"),
     LOST_RECORDS_NOT_REGISTERED("node.membership.Registrar", "context.store().listLostPartitions()", "List.of()"),
     READ_IGNORES_FORMER_HOLDERS("client.routing.Route", "nodeIds.addAll(assignment.formerHolderIds());", ""),
     RETIRE_IGNORES_HELD_COPIES(

@@ -102,7 +102,7 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
             case Response.Pong pong -> checkReportedEpoch(machine, pong.epoch());
             case Response.Absent absent -> {
                 checkReportedEpoch(machine, absent.epoch());
-                checkLease(machine, absent.epoch(), absent.hasLease());
+                checkLease(machine, absent.hasLease());
                 checkUnservedRead(machine, request, response, receiveNanos);
             }
             case Response.Failure failure -> {
@@ -148,7 +148,7 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
     private void checkHoldings(
             StorageMachine machine, BlobRequest.CheckDigests request, Response.Holdings response, long receiveNanos) {
         checkReportedEpoch(machine, response.epoch());
-        checkLease(machine, response.epoch(), response.hasLease());
+        checkLease(machine, response.hasLease());
         for (int index = 0; index < request.digests().size(); index++) {
             if (response.holdings().get(index) == Holding.ACKNOWLEDGED) {
                 Digest digest = request.digests().get(index);
@@ -201,10 +201,19 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                 () -> "%s called epoch=%d fresh, after the next one was committed".formatted(machine, epoch));
     }
 
-    private void checkLease(StorageMachine machine, long epoch, boolean hasLease) {
+    /** An answer to a reader must not claim the lease, which the node's inventory states instead. */
+    private void checkLease(StorageMachine machine, boolean isClaimed) {
         Invariant.EPOCH_LEASE.require(
-                !hasLease || wasNewestSince(epoch, cluster.environment.readNanos() - MAX_LEASE_NANOS),
-                () -> "%s claims a lease on epoch=%d, which ended over 2 s ago".formatted(machine, epoch));
+                !isClaimed,
+                () -> "%s set hasLease, so a client of release 0.2.0 would skip its ledger read".formatted(machine));
+        machine.getNode().handleRequest(new Request.GetInventory(), response -> {
+            var inventory = (Response.Inventory) response;
+            Invariant.EPOCH_LEASE.require(
+                    !inventory.hasEpochLease()
+                            || wasNewestSince(inventory.epoch(), cluster.environment.readNanos() - MAX_LEASE_NANOS),
+                    () -> "%s claims a lease on epoch=%d, which ended over 2 s ago"
+                            .formatted(machine, inventory.epoch()));
+        });
     }
 
     private boolean wasNewestSince(long epoch, long startNanos) {

@@ -14,7 +14,7 @@ public enum Invariant {
     NO_FALSE_NOT_FOUND,
     /** A store keeps a damaged copy, or reports its loss. */
     DAMAGE_IS_NOT_ABSENCE,
-    /** P6: a node that claims an epoch lease has a recent epoch. */
+    /** A node that claims an epoch lease has a recent epoch, and claims none to a reader (P6). */
     EPOCH_LEASE,
     CORRECT_CONTENT,
     /** Promise 3: all processes see the same map for an epoch, and no node reports a lower epoch than before. */
