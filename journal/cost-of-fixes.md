@@ -19,3 +19,16 @@ A second attempt had the data in memory, 8 server CPUs and no ahead-of-time cach
 | 1 MiB GET of 200 blobs over HTTP | 13,227, 14,760, 15,334 | 13,658, 13,245, 13,114 |
 
 Small requests show no cost. The median of the large reads is 10% lower, at 510 instead of 432 µs of server CPU each.
+
+A third attempt, with the same set-up, includes the ledger read of [every miss](bug-frozen-replicas-answer-not-found.md):
+
+| | 0.2.0 | f83877e0 |
+|---|---|---|
+| `misses.json`, 50,000 a second: median latency in ms | 0.94, 0.94, 0.95 | 1.62, 1.62, 1.63 |
+| Its p99 in ms | 3.54, 3.49, 3.54 | 3.10, 3.07, 3.12 |
+| Its CPU time for each miss in µs: nodes, ledger | 65, 3.4 to 3.7 | 96 to 97, 14.5 to 14.9 |
+| 4 KiB mix, operations a second | 194,547, 254,555, 257,193 | 232,145, 232,013, 270,828 |
+| Index-only existence checks, million digests a second | 4.40, 5.18, 4.94 | 4.98, 4.39, 5.46 |
+
+A miss costs half as much again on the nodes, and four times as much on the ledger. The other two differ by less than the runs do. The data was in memory, so
+this does not show the device reads of duplicates and verifying checks. Cache writes were not timed.

@@ -66,10 +66,6 @@ class EpochLeaseTest extends NodeTestBase {
     @Test
     void claimsNoLeaseInAnAbsentAnswer() {
         assertLease(true);
-
-        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, false));
-        assertThat(call(0, new CheckDigests(firstEpoch, List.of(DIGEST), false)))
-                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ABSENT), false));
     }
 
     @Test
@@ -301,6 +297,9 @@ class EpochLeaseTest extends NodeTestBase {
 
     private void assertLease(boolean expectedHasLease) {
         assertThat(hasLease(0)).isEqualTo(expectedHasLease);
+        assertThat(call(0, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, false));
+        assertThat(call(0, new CheckDigests(firstEpoch, List.of(DIGEST), false)))
+                .isEqualTo(new Holdings(firstEpoch, List.of(Holding.ABSENT), false));
     }
 
     private boolean hasLease(int nodeId) {
