@@ -67,6 +67,9 @@ final class MaintenanceVerifier {
     private boolean needsVerification(ClusterMap map, int partition) {
         Assignment assignment = map.getAssignment(partition);
         long verifiedEpoch = verifiedEpochs.getOrDefault(partition, 0L);
+        if (verifiedEpoch >= map.epoch()) {
+            return false; // A false map may name a later epoch, which no further pass could reach.
+        }
         // A pass that began after the last settle also follows the drain.
         if (verifiedEpoch < Math.max(1, assignment.settledEpoch()) && map.isVerifiedForFormerHolder(assignment)) {
             return true;
