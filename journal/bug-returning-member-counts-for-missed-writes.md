@@ -21,5 +21,4 @@ an older set into a later one with the same members. No message or record change
 The simulator's random runs missed these bugs, since their backfills end before status is checked. That class also has random schedules with slow backfills,
 which compare status with the disks after each step. Before the fixes, 8 of 100 showed an overcount.
 
-**Open.** Of those 8, seed 90 still does (`-Depochstore.missedWrites.seedCount=91`). Status shows 3 copies of writes that a member missed 25 s earlier, 1 s after that
-member has caught up. By reading the code, the lag ends with the tail sources that detected it, and the full logs start a new deadline of 15 s.
+One of those 8, seed 90, was [another bug](bug-caught-up-member-counts-for-missed-writes.md).

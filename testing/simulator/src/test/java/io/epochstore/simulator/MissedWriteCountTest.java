@@ -89,6 +89,34 @@ class MissedWriteCountTest {
         });
     }
 
+    /** Expected failure: journal/bug-caught-up-member-counts-for-missed-writes.md. */
+    @Test
+    void expectedFailureStatusOvercountsWhenAMemberFinishesCatchingUp() {
+        RunResult result =
+                RunResult.runScript(1, null, environment -> missWritesDuringBackfill(new Scenario(environment)));
+        assertThat(result.violation()).hasMessageStartingWith("TRUE_STATUS");
+    }
+
+    /** The backfill is one log page, which the joining member pulls before it misses the writes. */
+    private static void missWritesDuringBackfill(Scenario scenario) {
+        List<StorageMachine> oldMembers = scenario.listMembers();
+        scenario.drainMachine(oldMembers.getFirst());
+        scenario.checkStatus();
+        StorageMachine newMember = scenario.listMembers().stream()
+                .filter(member -> !oldMembers.contains(member))
+                .findFirst()
+                .orElseThrow();
+        scenario.blockReplication(newMember, List.of());
+        List<Digest> digests = scenario.saveBlobs(60, 60_000);
+        scenario.checkStatus();
+        scenario.simulation.waitUntil(
+                "partition 0 has settled",
+                TIMEOUT,
+                () -> scenario.cluster.getMap().getAssignment(0).isSettled());
+        assertThat(digests).anyMatch(digest -> !newMember.holdsCopy(digest));
+        scenario.checkStatusEverySecond(30);
+    }
+
     static LongStream listSeeds() {
         return LongStream.range(0, Integer.getInteger("epochstore.missedWrites.seedCount", 4));
     }
@@ -187,6 +215,17 @@ class MissedWriteCountTest {
 
         void checkStatus() {
             environment.scheduler.runFor(DETECTION_TIME);
+            compareStatusWithDisks();
+        }
+
+        void checkStatusEverySecond(int checkCount) {
+            for (int index = 0; index < checkCount; index++) {
+                environment.scheduler.runFor(Duration.ofSeconds(1));
+                compareStatusWithDisks();
+            }
+        }
+
+        private void compareStatusWithDisks() {
             simulation
                     .checkers
                     .status()
