@@ -81,18 +81,13 @@ final class Backfill {
 
     /** A receiver that lags may be unable to reach the last holder, so it counts only for what {@link CopyRule} proves. */
     private boolean lacksSecondCopy(int partition, List<Integer> receiverIds) {
-        IntPredicate isLagging = id -> layout.getObservation()
-                .getNode(id)
-                .contents()
-                .laggingPartitions()
-                .contains(partition);
         List<Integer> fetchingIds =
-                receiverIds.stream().filter(id -> !isLagging.test(id)).toList();
+                receiverIds.stream().filter(id -> !isLagging(partition, id)).toList();
         int otherCount = CopyRule.countCopies(
                 map,
                 layout.getAssignment(partition),
                 id -> layout.isLive(id) && !fetchingIds.contains(id),
-                id -> !layout.isFull(id) && !(receiverIds.contains(id) && isLagging.test(id)));
+                id -> !layout.isFull(id) && !(receiverIds.contains(id) && isLagging(partition, id)));
         return otherCount < SafetyCheck.MIN_LIVE_COPIES - fetchingIds.size();
     }
 
@@ -130,7 +125,25 @@ final class Backfill {
                 && set.contains(homeId)
                 && !state.isLost(map.getNode(homeId))
                 && layout.getAssignment(partition).isFullHolder(homeId)
-                && !hasDamage(partition, homeId);
+                && !hasDamage(partition, homeId)
+                && !isLaggingWithoutSubstitute(partition, homeId);
+    }
+
+    /** Whether the full home lacks writes, and stays a member because no node can replace it. */
+    private boolean isLaggingWithoutSubstitute(int partition, int homeId) {
+        int slot = layout.getAssignment(partition).current().listNodeIds().indexOf(homeId);
+        return slot >= 0
+                && isLagging(partition, homeId)
+                && (plan.isGateStalled(partition)
+                        || selector.selectSubstitute(partition, slot, 0) == PartitionRecord.NO_NODE);
+    }
+
+    private boolean isLagging(int partition, int nodeId) {
+        return layout.getObservation()
+                .getNode(nodeId)
+                .contents()
+                .laggingPartitions()
+                .contains(partition);
     }
 
     private boolean hasDamage(int partition, int nodeId) {

@@ -52,10 +52,24 @@ final class LagDetector {
 
     /** Records that {@code source} lists {@code entries}, which are yet to be fetched. */
     void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
-        // CopyRule already excludes a node that is catching up from the sets that it has missed.
-        if (!source.isBackfill()) {
+        if (source.isBackfill()) {
+            source.lag.expectLogEnd(context.loop().readNanos() + QUEUE_TIMEOUT_NANOS);
+            sourcesWithExpectedBlob.add(source);
+        } else {
             expectBlobs(source, entries, QUEUE_TIMEOUT_NANOS);
         }
+    }
+
+    /**
+     * Records that the last page of {@code source} is complete. Returns false if the page is too old to end a lag: the log may have
+     * gained overdue blobs since, and must be pulled again.
+     */
+    boolean tryRecordLogEnd(Source source) {
+        boolean isRecent = context.loop().readNanos() - source.pageArrivalNanos < QUEUE_TIMEOUT_NANOS;
+        if (isRecent) {
+            source.lag.recordLogEnd();
+        }
+        return isRecent;
     }
 
     /** Records that {@code entries} of {@code source} are still missing after a fetch. */
@@ -97,7 +111,11 @@ final class LagDetector {
         long nowNanos = context.loop().readNanos();
         boolean hasUnreachablePeer = false;
         for (Source source : sync.listSources()) {
-            if (source.lag.isLagging(context.store(), nowNanos) && !outagesByPeer.containsKey(source.nodeId)) {
+            // While the node is catching up, CopyRule excludes it from the sets that it has missed, and its tails cover
+            // the others.
+            boolean isOverdue = source.lag.isLagging(context.store(), nowNanos)
+                    || (!source.isBackfill() && source.lag.isBacklogOverdue(nowNanos));
+            if (isOverdue && !outagesByPeer.containsKey(source.nodeId)) {
                 return true;
             }
             hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId);

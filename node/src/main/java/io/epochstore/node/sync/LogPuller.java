@@ -298,6 +298,7 @@ final class LogPuller {
             return;
         }
         PartitionSync sync = source.owner;
+        source.pageArrivalNanos = context.loop().readNanos();
         List<LogPage.Entry> lacking = fetcher.listLacking(page.entries());
         if (lacking.isEmpty()) {
             completePage(source, answer, page, true);
@@ -339,9 +340,7 @@ final class LogPuller {
         } else {
             context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
         }
-        if (page.isAtEnd()) {
-            source.lag.recordLogEnd();
-        }
+        boolean isUpToDate = page.isAtEnd() && lagDetector.tryRecordLogEnd(source);
         if (page.isAtEnd() && source.hasGap) {
             scheduleGapRetry(source);
         } else if (page.isAtEnd()) {
@@ -350,7 +349,7 @@ final class LogPuller {
                 recordEvidence(sync, source.nodeId, answer.incarnation(), answer.epoch());
             }
         }
-        finishPull(source, !page.isAtEnd());
+        finishPull(source, !isUpToDate);
     }
 
     /** Everything reachable after the gap has been copied. A later pull starts at the cursor again. */

@@ -47,6 +47,9 @@ final class PartitionSync {
         /** Whether a pull, or the fetch of its page, is in progress. */
         boolean isBusy;
 
+        /** When the latest page arrived. */
+        long pageArrivalNanos;
+
         /** The cursor of a tail. It is not stored, since it has passed blobs that the node does not hold. */
         LogPosition tailCursor = LogPosition.START;
 

@@ -18,6 +18,11 @@ final class SourceLag {
     private boolean hasFailedInPass;
     private boolean isLagging;
 
+    /** Whether a backfill has found missing blobs in the log, and has not reached its end since. */
+    private boolean hasBacklog;
+
+    private long backlogDeadlineNanos;
+
     /** Expects the store to hold {@code digests} by {@code newDeadlineNanos}, unless an earlier deadline is still open. */
     void expectBlobs(BlobStore store, List<Digest> digests, long newDeadlineNanos) {
         if (!isBlobMissing(store) || newDeadlineNanos - deadlineNanos < 0) {
@@ -27,9 +32,21 @@ final class SourceLag {
         }
     }
 
-    /** False implies that {@link #isLagging} is false. */
+    /** Expects a pass to reach the end of the log by {@code newDeadlineNanos}, unless an earlier deadline is still open. */
+    void expectLogEnd(long newDeadlineNanos) {
+        if (!hasBacklog) {
+            hasBacklog = true;
+            backlogDeadlineNanos = newDeadlineNanos;
+        }
+    }
+
+    boolean isBacklogOverdue(long nowNanos) {
+        return hasBacklog && nowNanos - backlogDeadlineNanos >= 0;
+    }
+
+    /** False implies that {@link #isLagging} and {@link #isBacklogOverdue} are false. */
     boolean hasExpectedBlob() {
-        return isLagging || !expectedDigests.isEmpty();
+        return isLagging || hasBacklog || !expectedDigests.isEmpty();
     }
 
     void recordFailedFetch() {
@@ -45,6 +62,7 @@ final class SourceLag {
         if (!hasFailedInPass) {
             expectedDigests.clear();
             isLagging = false;
+            hasBacklog = false;
         }
     }
 

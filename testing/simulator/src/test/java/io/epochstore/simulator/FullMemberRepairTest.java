@@ -1,7 +1,6 @@
 package io.epochstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
@@ -36,17 +35,15 @@ class FullMemberRepairTest {
             .filter(home -> !home.getRack().equals(substitute.getRack()))
             .toList();
 
-    /** Expected failure: journal/bug-full-member-counts-for-refused-writes.md. */
     @Test
-    void expectedFailureWriteThatAFullMemberRefusedKeepsTwoCopies() {
+    void substituteCopiesTheWriteThatAFullMemberRefused() {
         fillDisk(substitute);
         fillDisk(fullHomes.getLast());
         Digest digest = saveBlob();
         replaceFirstHome();
 
-        assertThatThrownBy(new RepairAudit(cluster, simulation.checkers, simulation.operator, _ -> true)::awaitCopies)
-                .hasMessageStartingWith("REPAIR");
-        assertThat(cluster.listIntactHolders(digest)).hasSize(2).doesNotContain(substitute);
+        new RepairAudit(cluster, simulation.checkers, simulation.operator, _ -> true).awaitCopies();
+        assertThat(cluster.listIntactHolders(digest)).hasSize(3).contains(substitute);
     }
 
     @Test

@@ -89,12 +89,9 @@ class MissedWriteCountTest {
         });
     }
 
-    /** Expected failure: journal/bug-caught-up-member-counts-for-missed-writes.md. */
     @Test
-    void expectedFailureStatusOvercountsWhenAMemberFinishesCatchingUp() {
-        RunResult result =
-                RunResult.runScript(1, null, environment -> missWritesDuringBackfill(new Scenario(environment)));
-        assertThat(result.violation()).hasMessageStartingWith("TRUE_STATUS");
+    void memberIsNoCopyOfMissedWritesWhenItFinishesCatchingUp() {
+        runScenario(1, MissedWriteCountTest::missWritesDuringBackfill);
     }
 
     /** The backfill is one log page, which the joining member pulls before it misses the writes. */
@@ -115,6 +112,18 @@ class MissedWriteCountTest {
                 () -> scenario.cluster.getMap().getAssignment(0).isSettled());
         assertThat(digests).anyMatch(digest -> !newMember.holdsCopy(digest));
         scenario.checkStatusEverySecond(30);
+
+        scenario.simulation.waitUntil(
+                "the missed writes have 3 copies",
+                TIMEOUT,
+                () -> digests.stream().allMatch(newMember::holdsCopy));
+        scenario.checkStatus();
+        assertThat(scenario.simulation
+                        .operator
+                        .fetchClusterStatus()
+                        .orElseThrow()
+                        .minLiveCopies())
+                .isEqualTo(3);
     }
 
     static LongStream listSeeds() {
