@@ -15,3 +15,6 @@ record changes.
 **Cost.** A member that lags for another reason, before it has synced past a peer's departure, also causes that backfill.
 
 **Test.** `MissedWriteCountTest.substituteCopiesTheWritesThatALaggingMemberCannotPull`; `bin/reproduce substitute-hides-lagging-member`.
+
+**A masked defect.** After this fix, the schedule "a pull overtakes an fsync" no longer exposed `PULL_OVERTAKES_FSYNC`. The earlier backfill settled the partition, and a
+former holder handed the blob over before its second acknowledgment. That schedule stays. The defect now uses a longer one, which holds back repair until the write is saved.

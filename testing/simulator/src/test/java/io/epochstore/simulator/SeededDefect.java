@@ -126,7 +126,7 @@ enum SeededDefect {
                         "a substitute without space for a backfill gets an empty disk after its sources have restarted";
                     case SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES, SUBSTITUTE_SKIPS_FAILED_FETCH ->
                         "a substitute of three full homes misses writes";
-                    case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync";
+                    case PULL_OVERTAKES_FSYNC -> "a pull overtakes an fsync that ends before any repair";
                     case RELEASE_WITHOUT_CONFIRMATION ->
                         "a former member holds the third copy of a blob that was saved after it left";
                     case NO_REPLACEMENT_GATE -> "two replacements that no old member has adopted";
