@@ -20,16 +20,12 @@ public final class TemporaryCluster implements AutoCloseable {
     private @Nullable ServerMonitor monitor;
     private boolean keepsLogs = true;
 
-    /** Uses {@code requestedDirectory} if it is absent, and otherwise a new directory inside it, since it may be a mount point. */
+    /** Uses a new directory inside {@code requestedDirectory}, which may be a mount point or receive other files, such as the report. */
     public TemporaryCluster(@Nullable Path requestedDirectory, Consumer<String> log) throws IOException {
         this.log = log;
-        if (requestedDirectory == null) {
-            directory = Files.createTempDirectory("epochstore-bench-");
-        } else if (Files.exists(requestedDirectory)) {
-            directory = Files.createTempDirectory(requestedDirectory, "bench-");
-        } else {
-            directory = Files.createDirectories(requestedDirectory);
-        }
+        directory = requestedDirectory == null
+                ? Files.createTempDirectory("epochstore-bench-")
+                : Files.createTempDirectory(Files.createDirectories(requestedDirectory), "bench-");
         if (Files.getFileStore(directory).type().equals("tmpfs")) {
             log.accept("warning: %s is in memory, where fsync costs nothing; choose a disk with --dir"
                     .formatted(directory));
