@@ -88,7 +88,8 @@ public final class Main {
             // These can select a local cluster. Adding them here keeps the servers' commands independent of that tool.
             ledger.addSubcommand(MembersCommand.class).addSubcommand(BackupCommand.class);
         }
-        ErrorReporter errorReporter = new ErrorReporter(Arrays.asList(arguments).contains("--json"));
+        ErrorReporter errorReporter = new ErrorReporter(
+                Arrays.stream(arguments).anyMatch(argument -> argument.matches("--json(=(?i:true))?")));
         return Parsers.configureParser(commandLine)
                 .setUsageHelpAutoWidth(true)
                 .setParameterExceptionHandler(errorReporter)

@@ -186,6 +186,13 @@ class ShellUsageTest {
     }
 
     @Test
+    void printsErrorDocumentForJsonWithValue() throws IOException {
+        runScript("""
+                expect_exit 2 epochstore get not-a-digest -o copy --json=true >document
+                python3 -m json.tool document""");
+    }
+
+    @Test
     void backupKeepsALinkAndRefusesAPipe() throws IOException {
         runScript("""
                 echo old >target
