@@ -24,6 +24,9 @@ final class LagDetector {
     /** Longer, since under load a third copy waits for the throttle, behind backfill. */
     private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** How long a client's upload replaces the fetch of a listed blob. {@link #FAILURE_TIMEOUT_NANOS} follows. */
+    private static final long UPLOAD_TIMEOUT_NANOS = QUEUE_TIMEOUT_NANOS - FAILURE_TIMEOUT_NANOS;
+
     /** Consecutive failed pulls from one peer. */
     private record Outage(long firstFailureNanos, long lastFailureNanos) {}
 
@@ -31,6 +34,9 @@ final class LagDetector {
     private final Predicate<Digest> isReceiving;
     private final Map<Integer, Outage> outagesByPeer = new HashMap<>();
     private final Set<Source> sourcesWithExpectedBlob = new LinkedHashSet<>();
+
+    /** When a peer first listed each blob that a client is sending. */
+    private final Map<Digest, Long> listedNanosByUpload = new HashMap<>();
 
     LagDetector(NodeContext context, Predicate<Digest> isReceiving) {
         this.context = context;
@@ -79,11 +85,11 @@ final class LagDetector {
         }
     }
 
-    /** Returns false if clients are still sending all of {@code entries}, which may take them any time. */
+    /** Returns false if clients are still sending all of {@code entries}, and none is late. */
     private boolean expectBlobs(Source source, List<LogPage.Entry> entries, long timeoutNanos) {
         List<Digest> digests = entries.stream()
                 .map(LogPage.Entry::digest)
-                .filter(isReceiving.negate())
+                .filter(digest -> !isUploadAwaited(digest))
                 .toList();
         if (digests.isEmpty()) {
             return false;
@@ -93,8 +99,15 @@ final class LagDetector {
         return true;
     }
 
+    private boolean isUploadAwaited(Digest digest) {
+        long nowNanos = context.loop().readNanos();
+        return isReceiving.test(digest)
+                && nowNanos - listedNanosByUpload.computeIfAbsent(digest, _ -> nowNanos) < UPLOAD_TIMEOUT_NANOS;
+    }
+
     /** Runs for every heartbeat, and so looks at all of {@code partitions} only while a peer is unreachable. */
     List<Integer> listLaggingPartitions(Collection<PartitionSync> partitions) {
+        listedNanosByUpload.keySet().removeIf(isReceiving.negate());
         sourcesWithExpectedBlob.removeIf(source -> source.isCancelled() || !source.lag.hasExpectedBlob());
         Stream<PartitionSync> candidates = outagesByPeer.keySet().stream().anyMatch(this::isUnreachable)
                 ? partitions.stream()

@@ -3,8 +3,13 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.message.BlobRequest.Commit;
+import io.epochstore.core.message.BlobRequest.OpenUpload;
 import io.epochstore.core.message.BlobRequest.Put;
+import io.epochstore.core.message.BlobRequest.StageChunk;
+import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +63,30 @@ class LagTest extends SyncTestBase {
         disks.get(2).setCapacityBytes(1 << 30);
         waitUntil(() -> !isLagging(2));
         assertThat(digests).allMatch(digest -> holds(2, digest));
+    }
+
+    @Test
+    void nodeLagsWhileItSlowlyReceivesABlobThatItsPeersHave() {
+        byte[] content = new byte[Limits.CHUNK_BYTES + 1];
+        Digest digest = Digest.compute(content);
+        var request = new OpenUpload(7, digest, content.length);
+        assertThat(call(2, request)).isInstanceOf(Response.UploadWindow.class);
+        for (int nodeId : List.of(0, 1)) {
+            call(nodeId, new StageChunk(7, digest, content.length, 0, new byte[Limits.CHUNK_BYTES]));
+            call(nodeId, new StageChunk(7, digest, content.length, Limits.CHUNK_BYTES, new byte[1]));
+            assertThat(call(nodeId, new Commit(firstEpoch, digest, 7))).isInstanceOf(Response.Stored.class);
+        }
+
+        for (int second = 0; second < 60; second++) {
+            assertThat(call(2, request)).isInstanceOf(Response.UploadWindow.class);
+            runSeconds(1);
+            assertThat(holds(2, digest)).isFalse();
+            if (second < 10 || second >= 25) {
+                assertThat(isLagging(2)).as("second=%d", second).isEqualTo(second >= 25);
+            }
+        }
+
+        waitUntil(() -> holds(2, digest) && !isLagging(2));
     }
 
     @Test
