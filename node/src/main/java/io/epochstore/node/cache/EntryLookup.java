@@ -52,6 +52,7 @@ final class EntryLookup {
     private @Nullable EntryHeader newest;
     private byte[] inlineValue = new byte[0];
     private EventLoop.@Nullable Timer stragglerTimer;
+    private boolean isExtended;
     private boolean isFinished;
 
     /** With {@code awaitsConfirmation}, it waits briefly for a second member that has the newest write. */
@@ -74,19 +75,10 @@ final class EntryLookup {
 
     void start() {
         List<NodeInfo> nodes = client.placement().listPossibleHolders(key);
-        var request = new LookUpEntry(key);
         for (NodeInfo node : nodes) {
             if (client.placement().isResponsive(node)) {
-                Endpoint source = node.endpoint();
-                sources.add(source);
-                pendingCount++;
-                client.transport()
-                        .sendRequest(
-                                source,
-                                Lane.INTERACTIVE,
-                                request,
-                                TIMEOUT_NANOS,
-                                response -> handleResponse(source, response));
+                sources.add(node.endpoint());
+                sendLookup(node.endpoint());
             } else {
                 hasFailedMember |= members.contains(node.endpoint());
             }
@@ -94,6 +86,17 @@ final class EntryLookup {
         if (pendingCount == 0) {
             finish();
         }
+    }
+
+    private void sendLookup(Endpoint source) {
+        pendingCount++;
+        client.transport()
+                .sendRequest(
+                        source,
+                        Lane.INTERACTIVE,
+                        new LookUpEntry(key),
+                        TIMEOUT_NANOS,
+                        response -> handleResponse(source, response));
     }
 
     private void handleResponse(Endpoint source, Response response) {
@@ -152,11 +155,25 @@ final class EntryLookup {
     }
 
     private void finish() {
-        isFinished = true;
         if (stragglerTimer != null) {
             stragglerTimer.cancel();
+            stragglerTimer = null;
         }
-        callback.accept(this);
+        if (!tryExtendLookup()) {
+            isFinished = true;
+            callback.accept(this);
+        }
+    }
+
+    /** A single copy may have been replaced on former members that this process does not know. Returns whether it has asked any. */
+    private boolean tryExtendLookup() {
+        if (isExtended || !awaitsConfirmation || hasFailedMember || holders.size() != 1 || findHit() == null) {
+            return false;
+        }
+        isExtended = true;
+        List<NodeInfo> nodes = client.placement().listPossibleFormerMembers(key);
+        nodes.forEach(node -> sendLookup(node.endpoint()));
+        return !nodes.isEmpty();
     }
 
     /** Whether a write may have been missed because working nodes have refused to answer. */
@@ -175,19 +192,26 @@ final class EntryLookup {
     /** Returns a reader of the value, or null for a miss. */
     @Nullable
     EntryReader openReader() {
-        EntryHeader header = newest;
-        if (header == null || header.isTombstone()) {
+        if (newest != null && !newest.isTombstone() && countNewerEvictions(newest) >= ReplicaSet.WRITE_QUORUM) {
+            deleteCopies(newest);
+        }
+        EntryHeader header = findHit();
+        return header == null ? null : new EntryReader(client, header, inlineValue, sources);
+    }
+
+    private @Nullable EntryHeader findHit() {
+        if (newest == null || newest.isTombstone()) {
             return null;
         }
-        long evictionCount = evictionBounds.stream()
+        boolean mayBeReplaced = countNewerEvictions(newest) >= (isConfirmed() ? ReplicaSet.WRITE_QUORUM : 1);
+        boolean hasEnoughAnswers = hasQuorum() || (hasFailedMember && refusalCount == 0);
+        return hasEnoughAnswers && !mayBeReplaced ? newest : null;
+    }
+
+    private long countNewerEvictions(EntryHeader header) {
+        return evictionBounds.stream()
                 .filter(bound -> bound.isNewerThan(header.id()))
                 .count();
-        boolean mayBeReplaced = evictionCount >= (isConfirmed() ? ReplicaSet.WRITE_QUORUM : 1);
-        if (evictionCount >= ReplicaSet.WRITE_QUORUM) {
-            deleteCopies(header);
-        }
-        boolean hasEnoughAnswers = hasQuorum() || (hasFailedMember && refusalCount == 0);
-        return hasEnoughAnswers && !mayBeReplaced ? new EntryReader(client, header, inlineValue, sources) : null;
     }
 
     /** This lookup has marked the copies as used, so they would otherwise outlast the nodes that know of the eviction. */

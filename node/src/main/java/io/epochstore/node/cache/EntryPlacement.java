@@ -41,6 +41,7 @@ public final class EntryPlacement {
     private final Map<Integer, List<FormerMember>> formerMembers = new ConcurrentHashMap<>();
 
     private volatile @Nullable ClusterMap map;
+    private volatile long firstMapNanos;
 
     /** Creates a placement without nodes. Any thread may call {@code clock} and {@code isSuspected}. */
     public EntryPlacement(LongSupplier clock, IntPredicate isSuspected) {
@@ -54,7 +55,9 @@ public final class EntryPlacement {
             return;
         }
         ClusterMap oldMap = map;
-        if (oldMap != null && oldMap.partitionBits() == newMap.partitionBits()) {
+        if (oldMap == null) {
+            firstMapNanos = clock.getAsLong();
+        } else if (oldMap.partitionBits() == newMap.partitionBits()) {
             for (int partition = 0; partition < newMap.getPartitionCount(); partition++) {
                 ReplicaSet oldSet = oldMap.getAssignment(partition).current();
                 ReplicaSet newSet = newMap.getAssignment(partition).current();
@@ -128,6 +131,21 @@ public final class EntryPlacement {
             }
         }
         return nodes;
+    }
+
+    /**
+     * Returns the responsive nodes that may have left the set before this process got its first map: all but the {@linkplain
+     * #listPossibleHolders possible holders}, and none once {@link #FORMER_MEMBER_NANOS} have passed.
+     */
+    List<NodeInfo> listPossibleFormerMembers(Digest key) {
+        ClusterMap currentMap = map;
+        if (currentMap == null || clock.getAsLong() - firstMapNanos >= FORMER_MEMBER_NANOS) {
+            return List.of();
+        }
+        List<NodeInfo> holders = listPossibleHolders(key);
+        return currentMap.nodes().stream()
+                .filter(node -> node.state() != NodeState.RETIRED && isResponsive(node) && !holders.contains(node))
+                .toList();
     }
 
     private void recordFormerMembers(int partition, ReplicaSet oldSet, ReplicaSet newSet) {

@@ -107,8 +107,15 @@ public final class EntryWriter {
 
         private final Consumer<@Nullable Failed> callback;
         private final List<Endpoint> acknowledgers = new ArrayList<>();
+
+        /** The backlogged replicas, which get the chunk only if the others give no quorum. */
+        private final List<Endpoint> omittedReplicas = new ArrayList<>(replicas);
+
+        /** The replicas whose answer is awaited without a straggler delay. See {@link WriteTargets#awaitsAll}. */
+        private final List<Endpoint> awaitedReplicas = new ArrayList<>();
+
+        private final WriteEntryChunk request;
         private int pendingCount;
-        private boolean awaitsAll;
         private @Nullable EntryHeader newerWrite;
         private Failed failure = NO_REPLICA;
         private EventLoop.@Nullable Timer stragglerTimer;
@@ -119,14 +126,20 @@ public final class EntryWriter {
             this.isLast = isLast;
             this.mayRestart = mayRestart;
             this.callback = callback;
+            var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
+            request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
         }
 
         void start() {
-            var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
-            var request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
-            WriteTargets targets = WriteTargets.selectTargets(client.transport(), replicas, request.getLane());
-            pendingCount = targets.endpoints().size();
-            awaitsAll = targets.awaitsAll();
+            sendChunk(WriteTargets.selectTargets(client.transport(), replicas, request.getLane()));
+        }
+
+        private void sendChunk(WriteTargets targets) {
+            omittedReplicas.removeAll(targets.endpoints());
+            pendingCount += targets.endpoints().size();
+            if (targets.awaitsAll()) {
+                awaitedReplicas.addAll(targets.endpoints());
+            }
             for (Endpoint replica : targets.endpoints()) {
                 client.transport()
                         .sendRequest(
@@ -143,6 +156,7 @@ public final class EntryWriter {
                 return;
             }
             pendingCount--;
+            boolean wasAwaited = awaitedReplicas.remove(replica);
             if (response instanceof Response.Failure refusal) {
                 failure = new Failed(refusal.code(), refusal.message());
             } else {
@@ -152,10 +166,10 @@ public final class EntryWriter {
                     && (newerWrite == null || entry.header().isNewerThan(newerWrite.id()))) {
                 newerWrite = entry.header();
             }
-            if (awaitsAll && pendingCount > 0) {
+            if (!awaitedReplicas.isEmpty()) {
                 return;
             }
-            if (pendingCount == 0 || (isLast && acknowledgers.size() >= ReplicaSet.WRITE_QUORUM)) {
+            if (wasAwaited || pendingCount == 0 || (isLast && acknowledgers.size() >= ReplicaSet.WRITE_QUORUM)) {
                 finish();
             } else if (!acknowledgers.isEmpty() && stragglerTimer == null) {
                 stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
@@ -163,10 +177,14 @@ public final class EntryWriter {
         }
 
         private void finish() {
-            isFinished = true;
             if (stragglerTimer != null) {
                 stragglerTimer.cancel();
             }
+            if (acknowledgers.size() < ReplicaSet.WRITE_QUORUM && !omittedReplicas.isEmpty()) {
+                sendChunk(new WriteTargets(List.copyOf(omittedReplicas), true));
+                return;
+            }
+            isFinished = true;
             if (newerWrite != null && mayRestart) {
                 // That write is concurrent, or a failure has hidden it from the lookup.
                 raiseTimestamp(newerWrite.id().timestampMillis());

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads, writes and handoff of entries among six nodes, on simulated time. Nodes 0 to 2 are the first replicas. */
@@ -200,6 +201,57 @@ class EntryReplicationTest {
         nodes.get(2).loop().resume();
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(results).containsExactly((Failed) null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 10", "false, 3000000", "true, 3000000"})
+    void writesToABackloggedReplicaIfAnotherOneFails(boolean isPaused, int size) {
+        nodes.get(GATEWAY_ID).transport().setBackloggedTargets(Set.of(getEndpoint(2)));
+        network.setMessageFilter((_, _, message) -> message instanceof EntryRequest.OfferEntries);
+        if (isPaused) {
+            nodes.get(1).loop().pause();
+        } else {
+            nodes.get(1).loop().kill();
+        }
+        byte[] value = createValue(size);
+
+        writeValue(KEY, value);
+
+        suspectedIds.addAll(List.of(0, 1));
+        assertThat(readValue(KEY)).isEqualTo(value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsNoReplacedValueThroughAGatewayThatStartsDuringAHandoff(boolean isEvicted) {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        nodes.get(GATEWAY_ID).transport().setBackloggedTargets(Set.of(getEndpoint(2)));
+        byte[] newValue = createValue(10);
+        writeValue(KEY, newValue);
+        if (isEvicted) {
+            List.of(0, 1).forEach(this::evictEntries);
+        }
+        network.setMessageFilter((_, _, message) -> message instanceof EntryRequest.OfferEntries);
+        publishSet(List.of(), 3, 4, 2);
+
+        EntryReader reader = waitForResult(callback -> startGateway().lookUpEntry(KEY, callback));
+
+        assertThat(reader == null ? null : waitForResult(reader::readValue)).isEqualTo(isEvicted ? null : newValue);
+    }
+
+    @Test
+    void readsASingleCopyThroughAGatewayThatHasJustStarted() {
+        byte[] value = createValue(10);
+        writeValue(KEY, value);
+        network.setMessageFilter((_, _, message) -> message instanceof EntryRequest.OfferEntries);
+        publishSet(List.of(), 3, 4, 2);
+        nodes.get(0).loop().kill();
+        nodes.get(1).loop().pause();
+
+        EntryReader reader = waitForResult(callback -> startGateway().lookUpEntry(KEY, callback));
+
+        assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);
     }
 
     @Test
@@ -410,6 +462,14 @@ class EntryReplicationTest {
 
         assertThat(this.<Failed>waitForResult(callback -> writer.writeChunk(new byte[1], true, callback)))
                 .isNull();
+    }
+
+    /** Returns a client that has seen only the present map. */
+    private EntryClient startGateway() {
+        EntryClient client = getClient();
+        var placement = new EntryPlacement(client.loop()::readNanos, suspectedIds::contains);
+        placement.adoptMap(client.placement().findMap());
+        return new EntryClient(client.loop(), client.transport(), placement);
     }
 
     private void writeValueWithFastClock() {
