@@ -86,6 +86,7 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
     }
 
     private void handleActionPut(HttpExchange exchange) {
+        Preconditions.checkEntryWrite(exchange);
         Digest actionDigest = ApiErrors.parseDigest(exchange.getPathParameter("digest"));
         actions.putValue("", actionDigest, exchange.getBody(), createResponder(exchange, HttpResponseStatus.CREATED));
     }
@@ -113,6 +114,7 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
     }
 
     private void handlePut(HttpExchange exchange) {
+        Preconditions.checkEntryWrite(exchange);
         Digest key = parseKey(exchange);
         long size = exchange.getContentLength();
         Failed excess = EntryWriter.findSizeExcess(size);
@@ -131,6 +133,7 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
     }
 
     private void handleDelete(HttpExchange exchange) {
+        Preconditions.checkEntryWrite(exchange);
         entries.deleteEntry(parseKey(exchange), createResponder(exchange, HttpResponseStatus.OK));
     }
 

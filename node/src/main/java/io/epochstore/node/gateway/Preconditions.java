@@ -7,6 +7,7 @@ import io.epochstore.node.service.ByteRange;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,21 @@ record Preconditions(HttpExchange exchange, String entityTag) {
 
     static String formatEntityTag(Digest digest) {
         return "\"" + digest + "\"";
+    }
+
+    /**
+     * Throws {@link HttpException} unless the conditions of a write hold for any cache entry. An entry has no entity tag, and its
+     * existence cannot be tested atomically with the write.
+     */
+    static void checkEntryWrite(HttpExchange exchange) {
+        if (streamTags(exchange, HttpHeaderNames.IF_MATCH).anyMatch("*"::equals)
+                || streamTags(exchange, HttpHeaderNames.IF_NONE_MATCH).anyMatch("*"::equals)) {
+            throw HttpException.createInvalidRequest(
+                    "a write of a cache entry supports neither If-Match: * nor If-None-Match: *");
+        }
+        if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null) {
+            throw createFailure("If-Match", "a cache entry, which has no entity tag");
+        }
     }
 
     boolean hasIfMatch() {
@@ -49,17 +65,25 @@ record Preconditions(HttpExchange exchange, String entityTag) {
     }
 
     HttpException createFailure(String headerName) {
+        return createFailure(headerName, "the blob " + entityTag);
+    }
+
+    private static HttpException createFailure(String headerName, String resource) {
         return new HttpException(
                 HttpResponseStatus.PRECONDITION_FAILED,
                 "PRECONDITION_FAILED",
-                "the condition %s is false for the blob %s".formatted(headerName, entityTag));
+                "the condition %s is false for %s".formatted(headerName, resource));
     }
 
     private boolean containsTag(CharSequence headerName, boolean acceptsWeakTag) {
-        return exchange.listHeaderValues(headerName).stream()
-                .flatMap(value -> Arrays.stream(value.split(",", -1)))
-                .map(String::strip)
+        return streamTags(exchange, headerName)
                 .anyMatch(tag ->
                         tag.equals("*") || tag.equals(entityTag) || (acceptsWeakTag && tag.equals("W/" + entityTag)));
+    }
+
+    private static Stream<String> streamTags(HttpExchange exchange, CharSequence headerName) {
+        return exchange.listHeaderValues(headerName).stream()
+                .flatMap(value -> Arrays.stream(value.split(",", -1)))
+                .map(String::strip);
     }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code /cache} and {@code /ac} on a healthy cluster. One node takes the writes, and another the reads. */
@@ -101,6 +102,27 @@ class CacheApiTest {
 
         assertThat(response).doesNotContain("201");
         reader.assertHit(path, oldValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "If-Match, \"0\", 412, PRECONDITION_FAILED",
+        "If-Match, *, 400, INVALID_REQUEST",
+        "If-None-Match, *, 400, INVALID_REQUEST"
+    })
+    void keepsOldValueAfterConditionalWrite(String headerName, String condition, int status, String code) {
+        byte[] oldValue = createContent(10);
+        String hex = Digest.compute(oldValue).toString();
+        for (String path : List.of("/cache/" + hex, "/ac/" + hex)) {
+            writer.putValue(path, oldValue);
+            var request = gateway.createRequest(path).header(headerName, condition);
+
+            assertError(gateway.sendRequest(request.PUT(BodyPublishers.ofString("new"))), status, code);
+            if (path.startsWith("/cache/")) {
+                assertError(gateway.sendRequest(request.DELETE()), status, code);
+                reader.assertHit(path, oldValue);
+            }
+        }
     }
 
     @Test
