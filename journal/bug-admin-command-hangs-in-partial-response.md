@@ -7,5 +7,5 @@
 - **Fix.** `HttpRequests.sendRequest` also fails once a whole timeout has passed without a byte of the body, so a large backup on a slow link still
   completes. The admin client treats that as any lost response. The launcher's readiness probe had the same mistake.
 - **Cost.** None.
-- **Test.** `AdminClientTest.failsOverFromAMemberThatFallsSilentInTheBodyOfItsResponse` timed out without the fix.
+- **Test.** `AdminClientTest.failsOverFromAMemberThatFallsSilentInTheBodyOfItsResponse` and `ReadinessProbeTest` time out without the fix.
   `bin/reproduce admin-command-hangs-in-partial-response` passes.

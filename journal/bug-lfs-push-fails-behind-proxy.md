@@ -24,6 +24,6 @@ Not built:
 **Left.** A batch request is silent likewise while the replicas verify objects that they have, which fails above 30 s, or tens of GB; that was not run. Only the node with the write knows of it, so a
 proxy that spreads one client over nodes [still fails the push](bug-lfs-push-fails-behind-load-balancer.md).
 
-**Tests.** `UploadTest.savesADetachedUploadAndAsksOthersToWaitMeanwhile` covers the write and the delay, and only `bin/reproduce lfs-push-fails-behind-proxy` the response.
-That test fails if `Upload.detach` always cancels, as before the fix. `cancelsADetachedUploadWhoseContentIsIncomplete` guards the old behavior, so it passes then. It also passed with an
+**Tests.** `UploadTest.savesADetachedUploadAndAsksOthersToWaitMeanwhile` covers the write and the delay, `LfsBatchHandlerTest` the response, and `bin/reproduce lfs-push-fails-behind-proxy` the push.
+The first fails if `Upload.detach` always cancels, as before the fix. `cancelsADetachedUploadWhoseContentIsIncomplete` guards the old behavior, so it passes then. It also passed with an
 incomplete upload left running, which then ended by saving the blob. It now asserts that no node gets the blob, and fails with that change.

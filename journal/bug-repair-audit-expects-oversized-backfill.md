@@ -16,4 +16,5 @@ that takes writes. [Placement](../docs/placement.md#moves) therefore starts such
 
 **Cost.** The audit no longer demands a third copy in that state. It demands a second copy as before, and 3 copies of every blob once the faults have stopped.
 
-**Test.** At b5a4518e the seed fails without the change and passes with it. No scripted schedule reaches the exemption.
+**Test.** At b5a4518e the seed fails without the change and passes with it. `FullMemberRepairTest.auditRequiresAThirdCopyExactlyIfItsBackfillFits` checks the exemption to the byte,
+and `substituteBackfillsAThirdCopyThatFits` that the planner gives that copy.

@@ -225,6 +225,8 @@ class StorageNodeTest extends NodeTestBase {
         startNode(4);
         assertFailure(call(4, new ReadInline(0, DIGEST)), ErrorCode.UNAVAILABLE);
         assertThat(call(3, new ReadInline(firstEpoch, DIGEST))).isEqualTo(new Absent(firstEpoch, false));
+        assertThat(((Response.Inventory) call(3, new Request.GetInventory())).hasEpochLease())
+                .isTrue();
     }
 
     @Test

@@ -21,25 +21,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A {@link BlobService} in front of real nodes, on simulated time. Every test must return all memory. */
-abstract class ServiceTestBase extends NodeTestBase {
+public abstract class ServiceTestBase extends NodeTestBase {
     static final int MEMORY_BYTES = 48 << 20;
 
     /** Every request that the service has sent. */
-    final List<Request> sentRequests = new ArrayList<>();
+    protected final List<Request> sentRequests = new ArrayList<>();
 
     SimulatedLoop loop;
-    BlobService service;
+    protected BlobService service;
 
     @BeforeEach
-    void startService(@TempDir Path spoolDirectory) throws IOException {
+    protected void startService(@TempDir Path spoolDirectory) throws IOException {
         loop = scheduler.createLoop();
         Transport transport = network.attach(new Endpoint("gateway", "gateway", 0), loop);
         Transport recordingTransport = (target, lane, request, timeoutNanos, handler) -> {
             sentRequests.add(request);
             transport.sendRequest(target, lane, request, timeoutNanos, handler);
         };
-        var protocolClient =
-                new ProtocolClient(loop, recordingTransport, new ClientConfig(List.of(getEndpoint(1))), _ -> false);
+        var protocolClient = new ProtocolClient(loop, recordingTransport, createClientConfig(), _ -> false);
         var cache = new ChunkCache(
                 getCacheBytes(),
                 new CacheHitCounter(),
@@ -50,12 +49,16 @@ abstract class ServiceTestBase extends NodeTestBase {
         service = new BlobService(loop, protocolClient, resources, MEMORY_BYTES, true);
     }
 
+    protected ClientConfig createClientConfig() {
+        return new ClientConfig(List.of(getEndpoint(1)));
+    }
+
     long getCacheBytes() {
         return 0;
     }
 
     @AfterEach
-    void checkMemoryIsReleased() {
+    protected void checkMemoryIsReleased() {
         waitUntil(() -> service.getBudget().getUsedBytes() == 0 && service.client.getOperationCount() == 0);
         service.chunks.close();
     }
@@ -66,7 +69,7 @@ abstract class ServiceTestBase extends NodeTestBase {
         return content;
     }
 
-    PutResult.Saved saveBlob(byte[] content) {
+    protected PutResult.Saved saveBlob(byte[] content) {
         List<PutResult> results = new ArrayList<>();
         service.writeBlob(new UploadRequest(null, content.length, null), new Payload(content), results::add);
         waitUntil(() -> !results.isEmpty());

@@ -1,23 +1,28 @@
 package io.epochstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.state.Command;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.StorageMachine;
+import io.epochstore.simulator.cluster.Violation;
 import io.epochstore.simulator.driver.Client;
 import io.epochstore.simulator.driver.RepairAudit;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Two homes of partition 0 are full, and the only other node can replace just one of them. */
+/** Two homes of partition 0 are full or failed, and the only other node can replace just one of them. */
 class FullMemberRepairTest {
     private static final Duration DETECTION_TIME = Duration.ofSeconds(30);
+    private static final int BLOB_BYTES = 60_000;
 
     private final Environment environment = new Environment(1, null);
     private final Simulation simulation =
@@ -42,7 +47,7 @@ class FullMemberRepairTest {
         Digest digest = saveBlob();
         replaceFirstHome();
 
-        new RepairAudit(cluster, simulation.checkers, simulation.operator, _ -> true).awaitCopies();
+        awaitCopies();
         assertThat(cluster.listIntactHolders(digest)).hasSize(3).contains(substitute);
     }
 
@@ -55,6 +60,57 @@ class FullMemberRepairTest {
 
         assertThat(getAssignment().deferredNodeIds()).hasSize(1);
         assertThat(cluster.listIntactHolders(digest)).containsExactlyInAnyOrderElementsOf(homes);
+    }
+
+    @Test
+    void substituteBackfillsAThirdCopyThatFits() {
+        Digest digest = saveBlob();
+        fillDisk(fullHomes.getFirst());
+        setFreeBytes(substitute, 4 * BLOB_BYTES);
+        failLastHome();
+
+        awaitCopies();
+        assertThat(cluster.listIntactHolders(digest)).hasSize(3).contains(substitute);
+    }
+
+    /** No move is applied, as with a planner that orders no backfill. */
+    @Test
+    void auditRequiresAThirdCopyExactlyIfItsBackfillFits() {
+        saveBlob();
+        fillDisk(fullHomes.getFirst());
+        cluster.log.setCommandFilter(command -> command instanceof Command.ApplyMoves moves
+                ? new Command.ApplyMoves(moves.timeMillis(), List.of(), moves.adoptedEpochs())
+                : command);
+        failLastHome();
+        assertThat(getAssignment().deferredNodeIds()).hasSize(1);
+
+        setFreeBytes(substitute, BLOB_BYTES - 1);
+        awaitCopies();
+
+        setFreeBytes(substitute, BLOB_BYTES);
+        assertThatThrownBy(this::awaitCopies).isInstanceOf(Violation.class).hasMessageStartingWith("REPAIR: ");
+    }
+
+    private void awaitCopies() {
+        new RepairAudit(cluster, simulation.checkers, simulation.operator, _ -> true).awaitCopies();
+    }
+
+    private void failLastHome() {
+        fullHomes.getLast().destroy();
+        environment.scheduler.runFor(DETECTION_TIME.plusNanos(Settings.DEFAULTS.getValue(Setting.REPAIR_DELAY)));
+    }
+
+    private void setFreeBytes(StorageMachine machine, long freeBytes) {
+        long capacityBytes = machine.getDisk().getAllocatedBytes() + (1 << 30);
+        machine.getDisk().setCapacityBytes(capacityBytes);
+        environment.scheduler.runFor(DETECTION_TIME);
+        machine.getDisk().setCapacityBytes(capacityBytes + freeBytes - getFreeBytes(machine));
+        environment.scheduler.runFor(DETECTION_TIME);
+        assertThat(getFreeBytes(machine)).isEqualTo(freeBytes);
+    }
+
+    private static long getFreeBytes(StorageMachine machine) {
+        return machine.getStore().getStatus().freeBytes();
     }
 
     private void replaceFirstHome() {
@@ -71,7 +127,7 @@ class FullMemberRepairTest {
 
     private Digest saveBlob() {
         Digest digest =
-                environment.createBlob(60_000, candidate -> cluster.getMap().getPartition(candidate) == 0);
+                environment.createBlob(BLOB_BYTES, candidate -> cluster.getMap().getPartition(candidate) == 0);
         client.putBlob(digest, _ -> {});
         environment.scheduler.runFor(DETECTION_TIME);
         return digest;

@@ -1,0 +1,133 @@
+package io.epochstore.node.gateway;
+
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.ClientConfig;
+import io.epochstore.core.message.BlobRequest.Write;
+import io.epochstore.http.AccessPolicy;
+import io.epochstore.http.HttpLimits;
+import io.epochstore.http.HttpServer;
+import io.epochstore.http.Router;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.node.service.ServiceTestBase;
+import io.epochstore.node.service.UploadRequest;
+import io.epochstore.testkit.SimulatedLoop;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A real HTTP server, whose thread also runs the simulated nodes. Simulated time advances only when a test says so. */
+@Timeout(60)
+class LfsBatchHandlerTest extends ServiceTestBase {
+    private static final String BATCH_PATH = "/lfs/objects/batch";
+
+    private final NettyEventLoop httpLoop = new NettyEventLoop("lfs-test", Throwable::printStackTrace);
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private HttpServer server;
+    private int batchRequestCount;
+
+    @Override
+    protected ClientConfig createClientConfig() {
+        return new ClientConfig(List.of(getEndpoint(1)), Duration.ofHours(1), 16, false);
+    }
+
+    @AfterEach
+    void stopServer() {
+        httpClient.shutdownNow();
+        server.close();
+        httpLoop.close();
+    }
+
+    @Test
+    void asksAProxiedClientToRetryWhileItsObjectIsBeingSaved() throws Exception {
+        startServer();
+        saveBlob(new byte[1]);
+        sentRequests.clear();
+        loops.forEach(SimulatedLoop::pause);
+        var upload = sendRequest(createRequest("/cas").PUT(BodyPublishers.ofByteArray(CONTENT)));
+        runUntil(
+                Duration.ofNanos(100_000),
+                () -> upload.isDone() || sentRequests.stream().anyMatch(Write.class::isInstance));
+        assertThat(upload).isNotDone();
+        runUntil(Duration.ofMillis(6500), () -> true);
+
+        var refusal = sendBatchRequest();
+        runUntil(Duration.ZERO, () -> batchRequestCount > 0);
+        httpLoop.execute(() -> loops.forEach(SimulatedLoop::resume));
+        runUntil(Duration.ofMillis(10), () -> upload.isDone() && refusal.isDone());
+
+        assertThat(refusal.join().statusCode()).isEqualTo(429);
+        assertThat(refusal.join().headers().firstValue("Retry-After")).hasValue("6");
+        assertThat(refusal.join().body()).contains("IN_PROGRESS");
+        var answer = sendBatchRequest();
+        runUntil(Duration.ofMillis(1), answer::isDone);
+        assertThat(answer.join().statusCode()).isEqualTo(200);
+    }
+
+    private void startServer() {
+        var request = new UploadRequest(DIGEST, CONTENT.length, null);
+        Router router = new Router()
+                .addStreamingRoute(
+                        PUT,
+                        "/cas",
+                        AccessPolicy.PUBLIC,
+                        exchange -> new UploadReceiver(
+                                        service, exchange, request, _ -> exchange.sendEmpty(HttpResponseStatus.OK))
+                                .start())
+                .addRoute(POST, BATCH_PATH, AccessPolicy.PUBLIC, LfsBatchHandler.MAX_BODY_BYTES, exchange -> {
+                    batchRequestCount++;
+                    new LfsBatchHandler(service, AccessPolicy.PUBLIC, "http", null).handleExchange(exchange);
+                });
+        server = new HttpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                new HttpLimits(10, Duration.ofMinutes(1)),
+                List.of(new HttpServer.Worker(httpLoop.getNettyLoop(), router)));
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendBatchRequest() {
+        String body = "{\"operation\": \"upload\", \"objects\": [{\"oid\": \"%s\", \"size\": %d}]}"
+                .formatted(DIGEST, CONTENT.length);
+        return sendRequest(createRequest(BATCH_PATH).POST(BodyPublishers.ofString(body)));
+    }
+
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
+                .header("User-Agent", "git-lfs/3.3.0")
+                .header("X-Forwarded-For", "127.0.0.1");
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest.Builder request) {
+        return httpClient.sendAsync(request.build(), BodyHandlers.ofString());
+    }
+
+    /** Advances simulated time by {@code step} on the server's thread, at least once and until {@code condition} holds there. */
+    private void runUntil(Duration step, BooleanSupplier condition) throws Exception {
+        boolean isDone = false;
+        while (!isDone) {
+            isDone = CompletableFuture.supplyAsync(
+                            () -> {
+                                scheduler.runFor(step);
+                                return condition.getAsBoolean();
+                            },
+                            httpLoop)
+                    .get();
+        }
+    }
+}
