@@ -71,6 +71,10 @@ final class CommitGate {
                 .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
+    boolean isStoredByMajority(long index) {
+        return decisions.hasMajority(RatisTypes.toVoterSet(division.getRaftConf(), term), index);
+    }
+
     void recordFailure(FollowerAppender appender) {
         decisions.recordFailure(appender.getVoter());
     }

@@ -188,6 +188,11 @@ public final class RatisReplica implements Closeable {
         return Math.max(flushIndex, getApplied().entry().index());
     }
 
+    /** On the leader, whether a majority has stored the entry at {@code index}. Ratis also awaits the leader's own copy. */
+    boolean isStoredByMajority(long index) {
+        return rpc.isStoredByMajority(getTerm(), index);
+    }
+
     public EntryId getLastEntry() {
         EntryId appliedEntry = getApplied().entry();
         TermIndex last;

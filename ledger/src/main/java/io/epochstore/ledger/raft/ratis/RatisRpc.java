@@ -146,6 +146,12 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
+    /** Whether a majority has acknowledged the entry at {@code index} to this member as the leader of {@code term}. */
+    boolean isStoredByMajority(long term, long index) {
+        CommitGate current = commitGate;
+        return current != null && current.getTerm() == term && current.isStoredByMajority(index);
+    }
+
     /** Entries use the bulk lane, so that a heartbeat never waits behind them. */
     CompletableFuture<MemberReply.RatisResult> startAppend(AppendEntriesRequestProto request) {
         boolean isHeartbeat = request.getEntriesCount() == 0;

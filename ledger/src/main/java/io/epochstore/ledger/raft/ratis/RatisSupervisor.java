@@ -1,5 +1,9 @@
 package io.epochstore.ledger.raft.ratis;
 
+import static io.epochstore.ledger.raft.ratis.StallDetector.MAX_STALLED_POLLS;
+import static io.epochstore.ledger.raft.ratis.StallDetector.POLL_INTERVAL;
+
+import io.epochstore.ledger.raft.ratis.StallDetector.Progress;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
@@ -23,20 +27,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(RatisSupervisor.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-
-    /** Counted in polls, so that a pause of the whole process is not taken for a stall. */
-    private static final long MAX_STALLED_POLLS = Duration.ofSeconds(5).dividedBy(POLL_INTERVAL);
 
     private final RatisReplica replica;
     private final MemberClient client;
     private final BooleanSupplier isConfirmationFailing;
+    private final StallDetector stallDetector = new StallDetector();
     private final Deque<Long> appliedIndexSamples = new ArrayDeque<>();
     private volatile long earlierAppliedIndex = -1;
     private volatile long leaderSeenNanos = System.nanoTime();
     private List<MemberAddress> reportedAddresses = List.of();
     private long lastDurableIndex;
-    private int stalledPollCount;
     private boolean hasBeenVoter;
     private boolean isExcluded;
 
@@ -132,11 +132,23 @@ public final class RatisSupervisor {
         boolean isStalled =
                 replica.isElected() && (isDiskStalled || isApplyStalled || isConfirmationFailing.getAsBoolean());
         lastDurableIndex = durableIndex;
-        stalledPollCount = isStalled ? stalledPollCount + 1 : 0;
-        if (stalledPollCount >= MAX_STALLED_POLLS) {
-            LOG.warn("stepping down: nothing commits, durableIndex={}, isDiskStalled={}", durableIndex, isDiskStalled);
+        Progress progress = Progress.NORMAL;
+        if (isStalled) {
+            progress =
+                    isDiskStalled && replica.isStoredByMajority(durableIndex + 1) ? Progress.LAGGING : Progress.STALLED;
+        }
+        if (stallDetector.recordPoll(progress)) {
+            LOG.warn(
+                    "stepping down: nothing commits, durableIndex={}, isDiskStalled={}, progress={}",
+                    durableIndex,
+                    isDiskStalled,
+                    progress);
             try {
-                replica.stepDown();
+                if (progress == Progress.LAGGING) {
+                    replica.yieldLeadership();
+                } else {
+                    replica.stepDown();
+                }
             } catch (IOException e) {
                 LOG.warn("cannot step down: {}", e.getMessage());
             }

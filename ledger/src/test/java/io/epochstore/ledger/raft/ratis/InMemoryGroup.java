@@ -70,6 +70,7 @@ public final class InMemoryGroup implements AutoCloseable {
     private final Map<String, RequestHandler> handlers = new ConcurrentHashMap<>();
     private final List<RaftServer> servers = new ArrayList<>();
     private final NettyEventLoop loop = new NettyEventLoop("in-memory-group", Throwable::printStackTrace);
+    private volatile CompletableFuture<Void> leaderFlush = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> followerFlush = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> followerApplication = CompletableFuture.completedFuture(null);
     private volatile Supplier<@Nullable SnapshotInfo> appenderSnapshot = () -> null;
@@ -130,6 +131,11 @@ public final class InMemoryGroup implements AutoCloseable {
                             : method.invoke(division.getRaftStorage(), arguments));
             RatisTypes.replaceField(division.getRaftLog(), "storage", storage);
         }
+    }
+
+    /** Holds the leader's log flushes until the group is closed. */
+    void stallLeaderDisk() {
+        leaderFlush = new CompletableFuture<>();
     }
 
     /** Holds the followers' log flushes until the returned future is completed. */
@@ -206,6 +212,7 @@ public final class InMemoryGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        leaderFlush.complete(null);
         followerFlush.complete(null);
         followerApplication.complete(null);
         for (RaftServer server : servers) {
@@ -258,9 +265,7 @@ public final class InMemoryGroup implements AutoCloseable {
 
                     @Override
                     public CompletableFuture<Void> flush(long logIndex) {
-                        return voter.name().equals(FIRST_NAME)
-                                ? CompletableFuture.completedFuture(null)
-                                : followerFlush;
+                        return voter.name().equals(FIRST_NAME) ? leaderFlush : followerFlush;
                     }
 
                     @Override
