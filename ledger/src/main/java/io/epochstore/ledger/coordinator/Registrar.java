@@ -146,9 +146,19 @@ final class Registrar {
     }
 
     private Response getResponse(SubmitResult result, int index) {
-        return result instanceof SubmitResult.Committed(Outcome.Registrations(List<Response> responses))
-                ? responses.get(index)
-                : createNotLeader();
+        return switch (result) {
+            case SubmitResult.Committed(Outcome.Registrations(List<Response> responses)) -> responses.get(index);
+            case SubmitResult.NotLeader(String cause) when ledger.isLeader() -> createNoQuorum(cause);
+            case SubmitResult.Unknown(String cause) when ledger.isLeader() -> createNoQuorum(cause);
+            default -> createNotLeader();
+        };
+    }
+
+    private Response createNoQuorum(String cause) {
+        return new Response.Failure(
+                ErrorCode.NO_QUORUM,
+                "leader=%s cannot commit a registration: %s"
+                        .formatted(ledger.getStatus().memberName(), cause));
     }
 
     private Response createNotLeader() {

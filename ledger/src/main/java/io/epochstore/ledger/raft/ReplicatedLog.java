@@ -61,8 +61,8 @@ final class ReplicatedLog implements LedgerLog {
                 : proposer.proposeCommand(command)
                         .thenCompose(result -> completeAfterDelivery(result.entry(), result.outcome()));
         outcome.<SubmitResult>thenApply(SubmitResult.Committed::new)
-                .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException
-                        ? new SubmitResult.NotLeader()
+                .exceptionally(failure -> failure.getCause() instanceof RatisReplica.NotAppendedException refusal
+                        ? new SubmitResult.NotLeader(String.valueOf(refusal.getMessage()))
                         : new SubmitResult.Unknown(String.valueOf(failure.getCause())))
                 .thenAccept(result -> loop.execute(() -> callback.accept(result)));
     }

@@ -15,6 +15,7 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.RejectionCode;
 import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.SafetyCheck;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Words the advice that involves an operation. It names a command only if a dry run on the heartbeats accepts it. */
@@ -41,10 +43,12 @@ final class Advisor {
 
     private final LedgerState state;
     private final ClusterObservation observation;
+    private final WitnessAnalysis witnesses;
 
     Advisor(LedgerState state, ClusterObservation observation) {
         this.state = state;
         this.observation = observation;
+        this.witnesses = new WitnessAnalysis(state.map(), observation);
     }
 
     /** Advises {@code remedy}, an imperative clause, and as the alternative a retire of the nodes. */
@@ -74,13 +78,36 @@ final class Advisor {
         List<Integer> runningIds = nodeIds.stream()
                 .filter(id -> observation.getNode(id).isRunning() && !hasOnlyLostData(id))
                 .toList();
+        List<Integer> silentIds = witnesses.listSilentNodeIds();
+        if (!runningIds.isEmpty()
+                && !silentIds.isEmpty()
+                && runningIds.stream().allMatch(witnesses::isRegistrationBlocked)) {
+            return adviseLoss(
+                    "%s run, but cannot register until 3 nodes answer. Start %s on their own data directories"
+                            .formatted(
+                                    state.map().listNames(runningIds),
+                                    state.map().listNames(silentIds)),
+                    createLossRequest(silentIds));
+        }
         if (!runningIds.isEmpty()) {
             return new Advice("%s still run with their data. Make them serve again; their own checks name the cause."
                     .formatted(state.map().listNames(runningIds)));
         }
 
-        var request = new AdvisedRequest(OperationType.DECLARE_LOSS, state.map().listNames(nodeIds), List.of());
-        return adviseLoss("Start them on their own data directories", request);
+        String remedy = "Start them on their own data directories";
+        if (witnesses.permitsChange(state.map().listNames(nodeIds))) {
+            return adviseLoss(remedy, createLossRequest(nodeIds));
+        }
+        return adviseLoss(
+                remedy + ". Too few nodes answer for a declaration that omits a silent node",
+                createLossRequest(Stream.concat(nodeIds.stream(), silentIds.stream())
+                        .distinct()
+                        .sorted()
+                        .toList()));
+    }
+
+    private AdvisedRequest createLossRequest(Collection<Integer> nodeIds) {
+        return new AdvisedRequest(OperationType.DECLARE_LOSS, state.map().listNames(nodeIds), List.of());
     }
 
     /** Whether the node answers, and a cover waits only for the data that it no longer has. */
@@ -159,7 +186,12 @@ final class Advisor {
             case Outcome.Decided(Operation operation)
             when operation.state() == OperationState.REFUSED ->
                 operation.blockers().getFirst().code().name();
-            default -> RequestValidation.findError(request);
+            default -> {
+                List<String> lostNames = request.type() == OperationType.DECLARE_LOSS ? request.nodeNames() : List.of();
+                yield witnesses.permitsChange(lostNames)
+                        ? RequestValidation.findError(request)
+                        : RejectionCode.NO_QUORUM.name();
+            }
         };
     }
 }

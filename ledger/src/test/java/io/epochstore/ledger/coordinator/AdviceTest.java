@@ -65,6 +65,39 @@ class AdviceTest {
     }
 
     @Test
+    void nodeThatCannotRegisterWithTooFewPeersIsAdvisedTheirDeclaration() {
+        fixture.killNodes("node-3", "node-4", "node-5", "node-6");
+        fixture.nodes.get("node-1").registration = null;
+        fixture.runSeconds(20);
+
+        assertThat(fixture.getCheck("NO_COVER").advice()).contains("[node-1] run, but cannot register");
+        followAdvice("NO_COVER", "epochstore node declare-loss node-3 node-4 node-5 node-6");
+    }
+
+    @Test
+    void unregisteredNodeWithEnoughPeersIsAdvisedNoDeclaration() {
+        fixture.killNodes("node-4", "node-5", "node-6");
+        fixture.nodes.get("node-1").registration = null;
+        fixture.runSeconds(20);
+
+        assertThat(fixture.getCheck("NO_COVER").advice()).contains("[node-1] still run with their data");
+        assertThat(fixture.getCheck("NO_COVER").request()).isNull();
+    }
+
+    /** With one answering node, the leader refuses a declaration that omits node-1, although no cover waits for it. */
+    @Test
+    void declarationIsAdvisedForAllSilentNodesIfOnlyOneNodeAnswers() {
+        fixture.changeSetting("repair_delay", "15s");
+        fixture.killNodes("node-1");
+        fixture.runSeconds(60);
+        fixture.runOperation(OperationType.ADD, fixture.startNodes(1));
+        fixture.runSeconds(60);
+        fixture.killNodes("node-2", "node-3", "node-4", "node-5", "node-6");
+
+        followAdvice("NO_COVER", "epochstore node declare-loss node-1 node-2 node-3 node-4 node-5 node-6");
+    }
+
+    @Test
     void nodesThatAreRefusedForTheirVersionAreNotAdvisedLost() {
         String message = "the peer runs version 1, and this process version 2";
         List<String> names = List.of("node-1", "node-2", "node-3");

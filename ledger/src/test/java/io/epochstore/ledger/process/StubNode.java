@@ -46,6 +46,7 @@ final class StubNode implements AutoCloseable {
     private volatile long reportedEpochOffset;
     private volatile long answeredEpochOffset;
     private volatile Response.Registered registered;
+    private volatile Response.Failure quorumFailure;
     private volatile ClusterMap map;
     private volatile HighWaterMark mark = HighWaterMark.NONE;
 
@@ -91,6 +92,11 @@ final class StubNode implements AutoCloseable {
 
     boolean isRegistered() {
         return registered != null && map != null && map.epoch() >= registered.incarnation();
+    }
+
+    /** Returns the latest failure with {@code NO_QUORUM}, or null. */
+    Response.Failure getQuorumFailure() {
+        return quorumFailure;
     }
 
     ClusterMap getMap() {
@@ -146,6 +152,8 @@ final class StubNode implements AutoCloseable {
     private void acceptResponse(Response response) {
         if (response instanceof Response.Registered answer) {
             registered = answer;
+        } else if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NO_QUORUM) {
+            quorumFailure = failure;
         } else if (response instanceof Response.MapUpdate update && maps.applyUpdate(update)) {
             map = maps.findMap();
         }

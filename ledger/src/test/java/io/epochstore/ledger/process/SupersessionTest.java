@@ -78,6 +78,8 @@ class SupersessionTest {
                     .atMost(Duration.ofSeconds(60))
                     .dontCatchUncaughtExceptions()
                     .until(() -> !nodes.get(1).isRegistered());
+            TestLedger.waitUntil(() -> assertThat(String.valueOf(nodes.get(1).getQuorumFailure()))
+                    .contains("cannot commit a registration: 2 storage nodes confirm"));
 
             nodes.get(2).setReachable(true);
             TestLedger.waitUntil(() -> assertThat(nodes.get(1).isRegistered()).isTrue());

@@ -9,6 +9,7 @@ import io.epochstore.core.message.Response.Registered;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -202,9 +203,10 @@ public final class Registrar {
         }
         String problem = failures.stream()
                 .filter(failure -> failure.code() != ErrorCode.NOT_LEADER)
+                // The leader's answer has the cause, even if another member is down.
+                .min(Comparator.comparing((Failure failure) -> failure.code() != ErrorCode.NO_QUORUM)
+                        .thenComparing(Failure::message))
                 .map(Failure::message)
-                .sorted()
-                .findFirst()
                 .orElse("the ledger has no leader");
         if (!problem.equals(lastProblem)) {
             LOG.info("not registered yet, retrying: {}", problem);

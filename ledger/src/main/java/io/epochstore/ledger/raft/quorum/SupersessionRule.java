@@ -40,6 +40,11 @@ public record SupersessionRule(ClusterMap map, long term, Collection<String> los
                 || confirmations.stream().filter(this::isRegisteredProcess).count() >= WITNESS_COUNT;
     }
 
+    /** As {@link #isConfirmedBy} for {@code answerCount} nodes without a mark, of which {@code registeredCount} are registered. */
+    public boolean isConfirmedByCounts(long answerCount, long registeredCount) {
+        return answerCount >= countRequiredAnswers() || registeredCount >= WITNESS_COUNT;
+    }
+
     /** Throws {@link IOException} unless {@link #isConfirmedBy} holds. */
     public void checkAnswers(Collection<Response.Mark> answers) throws IOException {
         if (!isConfirmedBy(answers)) {
@@ -53,12 +58,16 @@ public record SupersessionRule(ClusterMap map, long term, Collection<String> los
     }
 
     private long countRequiredConfirmations(Collection<Response.Mark> answers) {
-        long count = streamUndeclaredNodes()
+        long count = countRequiredAnswers();
+        return listConfirmations(answers).size() < answers.size() ? Math.max(count, WITNESS_COUNT) : count;
+    }
+
+    private long countRequiredAnswers() {
+        return streamUndeclaredNodes()
                 // The loss of a pending node cannot be declared.
                 .filter(node -> node.state() != NodeState.PENDING && !lostNodeNames.contains(node.name()))
                 .limit(toleratesOldDisk() ? WITNESS_COUNT + 1 : WITNESS_COUNT)
                 .count();
-        return listConfirmations(answers).size() < answers.size() ? Math.max(count, WITNESS_COUNT) : count;
     }
 
     /** A node that the recovery has missed may have joined the recovered ledger since, which only its epoch shows. */
