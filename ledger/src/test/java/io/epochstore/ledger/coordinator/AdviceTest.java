@@ -84,17 +84,16 @@ class AdviceTest {
         assertThat(fixture.getCheck("NO_COVER").request()).isNull();
     }
 
-    /** With one answering node, the leader refuses a declaration that omits node-1, although no cover waits for it. */
+    /** With one answering node, the leader refuses a declaration that omits node-7, although no cover waits for it. */
     @Test
     void declarationIsAdvisedForAllSilentNodesIfOnlyOneNodeAnswers() {
-        fixture.changeSetting("repair_delay", "15s");
-        fixture.killNodes("node-1");
-        fixture.runSeconds(60);
-        fixture.runOperation(OperationType.ADD, fixture.startNodes(1));
-        fixture.runSeconds(60);
-        fixture.killNodes("node-2", "node-3", "node-4", "node-5", "node-6");
+        fixture.startNodes(1);
+        CoordinatorFixture.getValue(fixture.submitOperation(OperationType.ADD, false, "node-7"));
+        fixture.runOperation(OperationType.DRAIN, "node-7");
+        fixture.killNodes("node-2", "node-3", "node-4", "node-5", "node-6", "node-7");
 
-        followAdvice("NO_COVER", "epochstore node declare-loss node-1 node-2 node-3 node-4 node-5 node-6");
+        assertThat(fixture.getCheck("NO_COVER").nodes()).doesNotContain("node-7");
+        followAdvice("NO_COVER", "epochstore node declare-loss node-2 node-3 node-4 node-5 node-6 node-7");
     }
 
     @Test
