@@ -57,12 +57,13 @@ final class MemberChange {
     private void executeOnce(Change.ChangeMembers change, ChangeKey key) throws IOException {
         boolean isRepeat = context.readState().findChangeResult(key) != null;
         MemberStatus status = context.member().getStatus();
-        ChangeResult start = new ChangeResult.Started(status.voterSet().getEntryNumber());
+        ChangeResult start = new ChangeResult.Started(status.voterSet().computeFingerprint());
         ChangeResult stored = AdminErrors.unwrapResult(context.recordResult(key, start));
         if (stored instanceof ChangeResult.MembersChanged) {
             return;
         }
-        if (!stored.equals(start)) {
+        // A later change may have restored the voters that the first attempt found.
+        if (!stored.equals(start) || (isRepeat && hasLaterChange(key))) {
             continueChange(change, key, status);
         } else if (executeChange(change, status) instanceof ChangeResult.Rejected rejected) {
             recordRejection(key, rejected, isRepeat);
@@ -72,7 +73,7 @@ final class MemberChange {
         context.recordResult(key, new ChangeResult.MembersChanged());
     }
 
-    /** Takes the remaining steps. The voters have changed since the first attempt, so no failure may deny an effect. */
+    /** Takes the remaining steps. The voters may have changed since the first attempt, so no failure may deny an effect. */
     private void continueChange(Change.ChangeMembers change, ChangeKey key, MemberStatus status) throws IOException {
         VoterSet voterSet = status.voterSet();
         if (voterSet.getEntryNumber() != context.member().getStatus().voterSet().getEntryNumber()) {

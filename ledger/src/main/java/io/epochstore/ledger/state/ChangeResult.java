@@ -20,10 +20,10 @@ public sealed interface ChangeResult {
     /**
      * A change of the members has started. This is the only result that a later one replaces.
      *
-     * @param voterSetEntryNumber of the voters before its first step
+     * @param voterSetFingerprint of the voters before its first step
      */
     @Tag(4)
-    record Started(long voterSetEntryNumber) implements ChangeResult {}
+    record Started(long voterSetFingerprint) implements ChangeResult {}
 
     /** A change of the members has taken effect. */
     @Tag(5)

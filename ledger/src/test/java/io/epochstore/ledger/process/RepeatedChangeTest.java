@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -130,6 +131,25 @@ class RepeatedChangeTest {
         }
     }
 
+    /** Every new leader appends the voters again, in an entry that is no step of the change. */
+    @ParameterizedTest
+    @CsvSource({"ledger-1, 409", "ledger-9, 400"})
+    void refusesAChangeOfMembersThatAnElectionHasInterrupted(String removedName, int expectedStatus) throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            waitUntil(() -> assertThatCode(() -> recordStart(
+                            MemberDivergenceTest.getMember(ledger, ledger.findLeader(1)),
+                            List.of(),
+                            List.of(removedName)))
+                    .doesNotThrowAnyException());
+            int leader = ledger.findLeader(1);
+            ledger.stopMembers(leader);
+            ledger.startMembers(leader);
+            ledger.waitUntilReady(1, 2, 3);
+
+            new Attempt("key", "DELETE", "/v1/ledger/members/" + removedName, "", expectedStatus).sendTo(ledger, 1);
+        }
+    }
+
     @Test
     void refusesTheKeyOfAnOperationForAnotherKindOfChange() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
@@ -142,13 +162,18 @@ class RepeatedChangeTest {
 
     private static void takeFirstStep(TestLedger ledger, List<MemberAddress> additions) throws Exception {
         RaftMember leader = MemberDivergenceTest.getMember(ledger, ledger.findLeader(1));
+        leader.changeMembers(additions.subList(0, 1), List.of(), recordStart(leader, additions, List.of()));
+    }
+
+    private static MemberStatus recordStart(
+            RaftMember leader, List<MemberAddress> additions, List<String> removedNames) {
         MemberStatus status = leader.getStatus();
         Command start = new Command.RecordChangeResult(
-                ChangeKey.of("key", "members", additions, List.of()),
-                new ChangeResult.Started(status.voterSet().getEntryNumber()));
+                ChangeKey.of("key", "members", additions, removedNames),
+                new ChangeResult.Started(status.voterSet().computeFingerprint()));
         CompletableFuture<SubmitResult> result = new CompletableFuture<>();
         leader.getLog().submitCommand(start, result::complete);
         assertThat(result.join()).isInstanceOf(SubmitResult.Committed.class);
-        leader.changeMembers(additions.subList(0, 1), List.of(), status);
+        return status;
     }
 }

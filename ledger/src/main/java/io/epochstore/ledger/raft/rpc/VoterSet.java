@@ -3,8 +3,11 @@ package io.epochstore.ledger.raft.rpc;
 import io.epochstore.core.message.LedgerMembership;
 import io.epochstore.core.message.Majority;
 import io.epochstore.core.runtime.Endpoint;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +23,19 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
 
     public static final long VERSIONS_PER_TERM = 1L << 32;
 
-    /** Identifies the set's log entry. Unlike {@code version}, it stays the same in a new term. */
+    /** Identifies the set's log entry. Every new leader appends the set again. */
     public long getEntryNumber() {
         return version % VERSIONS_PER_TERM;
+    }
+
+    /** Returns a hash of the voters and the old voters. Unlike {@link #getEntryNumber}, it stays the same in a new term. */
+    public long computeFingerprint() {
+        String text = Stream.of(voters, oldVoters)
+                .map(members -> members.stream()
+                        .map(voter -> voter.raftId() + " " + voter.address())
+                        .collect(Collectors.joining(",")))
+                .collect(Collectors.joining(";"));
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 
     public List<Voter> listAllVoters() {
