@@ -73,4 +73,43 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Repeats the deterministic tests with the rules of cluster version 2, unless -Dtest selects tests. -->
+    <profile>
+      <id>cluster-version-2</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>cluster-version-2</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>**/coordinator/*Test.java</include>
+                    <include>**/planner/*Test.java</include>
+                    <include>**/state/*Test.java</include>
+                  </includes>
+                  <excludedGroups>version3</excludedGroups>
+                  <reportNameSuffix>version2</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <ledger.clusterVersion>2</ledger.clusterVersion>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -61,6 +61,10 @@ public final class LedgerFixture {
     public static final UUID CLUSTER_ID = new UUID(1, 1);
     public static final long CAPACITY_BYTES = 1L << 40;
 
+    /** The fixtures' default. A second execution in pom.xml sets the previous version, without the tests tagged "version3". */
+    public static final int CLUSTER_VERSION =
+            Integer.getInteger("ledger.clusterVersion", ProcessVersion.CURRENT.maxVersion());
+
     /** The names of the nodes that neither answer probes nor sync. */
     public final Set<String> deadNames = new HashSet<>();
 
@@ -83,7 +87,7 @@ public final class LedgerFixture {
     private int lastNodeNumber;
 
     public LedgerFixture(int partitionBits, long seed) {
-        this(partitionBits, seed, ProcessVersion.CURRENT.maxVersion());
+        this(partitionBits, seed, CLUSTER_VERSION);
     }
 
     public LedgerFixture(int partitionBits, long seed, int clusterVersion) {

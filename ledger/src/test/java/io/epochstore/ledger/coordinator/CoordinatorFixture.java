@@ -28,7 +28,6 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.core.settings.Settings;
-import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.log.LedgerLog;
 import io.epochstore.ledger.log.LogStatus;
@@ -149,7 +148,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
 
     /** Starts a cluster whose nodes, node-1 and up, are dealt over the racks in turn. */
     CoordinatorFixture(int nodeCount, int rackCount) {
-        this(nodeCount, rackCount, ProcessVersion.CURRENT.maxVersion());
+        this(nodeCount, rackCount, LedgerFixture.CLUSTER_VERSION);
     }
 
     CoordinatorFixture(int nodeCount, int rackCount, int clusterVersion) {

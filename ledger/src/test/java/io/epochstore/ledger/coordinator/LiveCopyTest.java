@@ -18,6 +18,7 @@ import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,7 @@ class LiveCopyTest {
 
     /** The members' sync for a request reads no former holder, so the ledger would refuse the retire. */
     @Test
+    @Tag("version3")
     void retireIsNotAdvisedIfOnlyAFormerHolderCompletesTheCover() {
         fixture = new CoordinatorFixture(6, 6);
         fixture.runOperation(DRAIN, listMemberNames().getFirst());
