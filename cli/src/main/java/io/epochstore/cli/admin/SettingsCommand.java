@@ -5,10 +5,11 @@ import io.epochstore.admin.api.SettingList;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
+import io.epochstore.cli.common.Parsers;
 import io.epochstore.cli.common.Table;
 import io.epochstore.core.settings.Setting;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,10 +35,8 @@ public final class SettingsCommand {
     }
 
     @Command(name = "set", description = "Change settings, all or none, without a restart.")
-    void setSettings(@Parameters(paramLabel = "KEY=VALUE", arity = "1..*") Map<String, String> values) {
-        Map<String, String> valuesByKey = new TreeMap<>();
-        values.forEach((key, value) -> valuesByKey.put(Setting.parseKey(key).getKey(), value));
-        valuesByKey.forEach((key, value) -> Setting.parseKey(key).checkValue(value));
+    void setSettings(@Parameters(paramLabel = "KEY=VALUE", arity = "1..*") List<String> arguments) {
+        Map<String, String> valuesByKey = Parsers.parseSettings(arguments);
         output.printResponse(
                 connection.callAdmin(client -> client.sendRequest(AdminRoute.CHANGE_SETTINGS, valuesByKey)),
                 SettingsCommand::formatSettings);

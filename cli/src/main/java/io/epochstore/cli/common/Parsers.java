@@ -2,10 +2,14 @@ package io.epochstore.cli.common;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Unit;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -29,6 +33,23 @@ public final class Parsers {
                 .registerConverter(UUID.class, createConverter(Parsers::parseUuid))
                 .registerConverter(Endpoint.class, createConverter(Endpoint::parse))
                 .registerConverter(MemberAddress.class, createConverter(MemberAddress::parse));
+    }
+
+    /** Returns the checked values of {@code KEY=VALUE} arguments, by each setting's canonical key. */
+    public static Map<String, String> parseSettings(List<String> arguments) {
+        Map<String, String> valuesByKey = new TreeMap<>();
+        for (String argument : arguments) {
+            String[] parts = argument.split("=", 2);
+            if (parts.length != 2) {
+                throw new IllegalArgumentException("'%s' is not KEY=VALUE".formatted(argument));
+            }
+            Setting setting = Setting.parseKey(parts[0]);
+            setting.checkValue(parts[1]);
+            if (valuesByKey.put(setting.getKey(), parts[1]) != null) {
+                throw new IllegalArgumentException("the setting %s is named twice".formatted(setting.getKey()));
+            }
+        }
+        return valuesByKey;
     }
 
     /** Converts a size such as {@code 4TiB}. */

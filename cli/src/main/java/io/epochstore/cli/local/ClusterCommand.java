@@ -20,9 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -67,7 +65,7 @@ public final class ClusterCommand {
         int partitionCount = ClusterOptions.DEFAULT_PARTITION_COUNT;
 
         @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see `epochstore settings get`.")
-        Map<String, String> settings = new LinkedHashMap<>();
+        List<String> settingArguments = new ArrayList<>();
 
         @Option(names = "--tls", description = "Generate credentials, and require TLS and tokens on every port.")
         boolean isTlsEnabled;
@@ -116,7 +114,7 @@ public final class ClusterCommand {
                     .setNodesPerProcess(nodesPerProcess)
                     .setPartitionable(isPartitionable);
             Optional.ofNullable(nodeCapacityBytes).ifPresent(options::setNodeCapacityBytes);
-            settings.forEach(options::putSetting);
+            Parsers.parseSettings(settingArguments).forEach(options::putSetting);
             jvmOptions.forEach(options::addJvmOption);
             return options;
         }

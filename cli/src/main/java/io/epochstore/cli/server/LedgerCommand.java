@@ -1,8 +1,8 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.Output;
+import io.epochstore.cli.common.Parsers;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.process.LedgerConfig;
 import io.epochstore.ledger.process.LedgerProcess;
@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,13 +95,13 @@ public final class LedgerCommand extends ProcessCommand implements Output.Provid
         int partitionCount = 16_384;
 
         @Option(names = "--set", paramLabel = "KEY=VALUE", description = "The initial value of a setting.")
-        Map<String, String> values = new LinkedHashMap<>();
+        List<String> settingArguments = new ArrayList<>();
 
         @Override
         long writeDirectory(LedgerConfig member) throws IOException {
             Settings settings = Settings.DEFAULTS;
-            for (Map.Entry<String, String> value : values.entrySet()) {
-                Setting.parseKey(value.getKey()).checkValue(value.getValue());
+            for (Map.Entry<String, String> value :
+                    Parsers.parseSettings(settingArguments).entrySet()) {
                 settings = settings.withValue(value.getKey(), value.getValue());
             }
             LedgerProcess.formatDirectory(member, partitionCount, settings);
