@@ -35,6 +35,7 @@ abstract class LookupOperation extends ClientOperation {
     /** Whether {@code answers} prove the blob absent. Starts the ledger read at the first "absent", to overlap the other requests. */
     final boolean checkAbsence(ReplicaAnswers answers) {
         if (answers.getProof().provesAbsent(freshEpoch)) {
+            context.router.recordMiss();
             // A node outside the cover may hold the only copy of a failed write, so its answer is awaited for one tick.
             return isOverdue() || !answers.expectsPromptAnswer();
         }

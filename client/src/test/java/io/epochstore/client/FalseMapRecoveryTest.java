@@ -4,7 +4,10 @@ import static io.epochstore.client.ScriptedCluster.assertFailed;
 import static io.epochstore.client.ScriptedReplica.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request.GetMap;
@@ -75,6 +78,49 @@ class FalseMapRecoveryTest {
 
         assertThat(cluster.countRequests(BlobRequest.GetFreshEpoch.class)).isOne();
         assertThat(countSnapshotRequests()).isZero();
+    }
+
+    @Test
+    void replacesAFalsePlacementAtAMissAfterANodeHasGoneDown() {
+        cluster.commitEpoch(3, 4, 5, true);
+        cluster.publishMap(1, 2, 3, 4, 5);
+        Digest digest = cluster.storeBlob(CONTENT, 4, 5);
+        cluster.client.replaceMap(createMap(cluster.getMap().epoch(), cluster.endpoints));
+        assertThat(cluster.get(digest)).isInstanceOf(GetResult.NotFound.class);
+
+        cluster.publishEpoch(cluster.getMap().getAssignment(0), FalseMapRecoveryTest::markSecondNodeDown);
+        cluster.client.replaceMap(ScriptedReplica.createMap(
+                cluster.getMap().epoch(),
+                cluster.endpoints,
+                ScriptedReplica.createFirstAssignment(),
+                FalseMapRecoveryTest::markSecondNodeDown));
+        repeatRead(digest, 12);
+
+        ScriptedCluster.assertFound(cluster.get(digest), CONTENT);
+    }
+
+    @Test
+    void missesRequestOneSnapshotForEachNodeThatGoesDown() {
+        Digest digest = cluster.storeBlob(CONTENT);
+        repeatRead(digest, 100);
+        long initialCount = countSnapshotRequests();
+
+        cluster.publishEpoch(cluster.getMap().getAssignment(0), FalseMapRecoveryTest::markSecondNodeDown);
+        repeatRead(digest, 200);
+
+        assertThat(initialCount).isZero();
+        assertThat(countSnapshotRequests()).isOne();
+    }
+
+    private static NodeInfo markSecondNodeDown(NodeInfo node) {
+        return node.id() == 2 ? node.withHealth(NodeHealth.DOWN) : node;
+    }
+
+    private void repeatRead(Digest digest, int durationSeconds) {
+        for (int count = 0; count < durationSeconds; count++) {
+            cluster.get(digest);
+            cluster.scheduler.runFor(Duration.ofSeconds(1));
+        }
     }
 
     private void failWrite() {

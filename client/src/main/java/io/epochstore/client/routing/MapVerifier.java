@@ -1,6 +1,8 @@
 package io.epochstore.client.routing;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Request.GetMap;
@@ -8,11 +10,14 @@ import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.MapUpdate;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a map that may be false, since maps are not signed and no update undoes a false one. After an operation has timed out, it
- * asks a node for the ledger's epoch and then for a snapshot that is at least as new. The client then has the map that a new client
+ * Replaces a map that may be false, since maps are not signed and no update undoes a false one. After an operation has timed out, and
+ * at a miss after a node has gone down, it asks a node for the ledger's epoch and then for a snapshot that is at least as new. The client then has the map that a new client
  * would get. See {@code journal/bug-false-map-misleads-java-client.md}.
  */
 final class MapVerifier {
@@ -30,11 +35,39 @@ final class MapVerifier {
     private long nextCheckNanos;
     private long nextSnapshotNanos;
 
+    /** The nodes that are not up in the client's map. Null until there is one. */
+    private @Nullable Set<NodeInfo> downNodes;
+
+    /** Whether a node, which may have supplied a part of the map, has gone down since the last snapshot. */
+    private boolean isSourceDown;
+
+    private long nextMissCheckNanos;
+
     MapVerifier(Router router, EventLoop loop) {
         this.router = router;
         this.loop = loop;
         nextCheckNanos = loop.readNanos();
         nextSnapshotNanos = nextCheckNanos;
+    }
+
+    void recordMap(ClusterMap map) {
+        Set<NodeInfo> newDownNodes = map.nodes().stream()
+                .filter(node -> node.health() != NodeHealth.UP)
+                .collect(Collectors.toSet());
+        if (!isSourceDown && downNodes != null && !downNodes.containsAll(newDownNodes)) {
+            isSourceDown = true;
+            // All clients learn of the node at once.
+            nextMissCheckNanos = loop.readNanos() + loop.getRandom().nextLong(CHECK_INTERVAL_NANOS);
+        }
+        downNodes = newDownNodes;
+    }
+
+    /** A false placement causes misses, and no timeout. */
+    void recordMiss() {
+        long nowNanos = loop.readNanos();
+        if (isSourceDown && nowNanos - nextMissCheckNanos >= 0 && nowNanos - nextSnapshotNanos >= 0) {
+            verifyMapIfDue();
+        }
     }
 
     void verifyMapIfDue() {
@@ -79,6 +112,7 @@ final class MapVerifier {
                     && snapshot.epoch() >= freshEpoch
                     && (mayLowerEpoch || snapshot.epoch() >= router.getEpoch())) {
                 router.replaceMap(snapshot);
+                isSourceDown = false;
             }
         });
     }

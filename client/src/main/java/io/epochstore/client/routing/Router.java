@@ -108,6 +108,13 @@ public final class Router {
         }
     }
 
+    /** Records that a blob was proved absent, which a false map can cause too. */
+    public void recordMiss() {
+        if (!hasLocalNode()) {
+            verifier.recordMiss();
+        }
+    }
+
     /** Returns why the last request for a map failed, or null if it did not. */
     public @Nullable Failure findMapFailure() {
         return fetcher.findLastFailure();
@@ -221,6 +228,9 @@ public final class Router {
         ClusterMap map = Objects.requireNonNull(history.findMap());
         routes = new Route[0];
         peersById.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+        if (!hasLocalNode()) {
+            verifier.recordMap(map);
+        }
         mapListener.run();
     }
 
