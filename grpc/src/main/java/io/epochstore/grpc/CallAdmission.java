@@ -18,8 +18,14 @@ final class CallAdmission {
     static final Status OUT_OF_MEMORY =
             Status.UNAVAILABLE.withDescription("OVERLOADED: the server's memory is in use; retry");
 
-    private static final Status DELAYED =
+    static final Status DELAYED =
             Status.UNAVAILABLE.withDescription("OVERLOADED: the server has too much queueing delay; retry");
+
+    /**
+     * With fewer open calls there is no backlog that a refusal would shorten. The loop is then late for another reason, such as
+     * loading classes. HTTP starts as many requests in each round.
+     */
+    private static final int MIN_SHEDDING_CALL_COUNT = 64;
 
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -38,9 +44,9 @@ final class CallAdmission {
         this.authorizer = authorizer;
     }
 
-    /** Returns why a call that needs {@code role} cannot start, or null if it can. */
+    /** Returns why a call that needs {@code role} cannot start beside {@code openCallCount} others, or null if it can. */
     @Nullable
-    Status findRefusal(Metadata headers, Role role) {
+    Status findRefusal(Metadata headers, Role role, int openCallCount) {
         if (authorizer != null) {
             String token = AuthorizationHeader.findToken(headers.get(AUTHORIZATION));
             Set<Role> roles = token == null ? Set.of() : authorizer.getRoles(token);
@@ -52,7 +58,8 @@ final class CallAdmission {
                 return Status.PERMISSION_DENIED.withDescription("the token lacks the role " + role.getKey());
             }
         }
-        if (shedder.shouldShed(loop.getQueueDelayNanos(), loop.readNanos())) {
+        if (shedder.shouldShed(loop.getQueueDelayNanos(), loop.readNanos())
+                && openCallCount >= MIN_SHEDDING_CALL_COUNT) {
             return DELAYED;
         }
         return budget.isOvercommitted() ? OUT_OF_MEMORY : null;

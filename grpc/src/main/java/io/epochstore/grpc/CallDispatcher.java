@@ -82,7 +82,8 @@ final class CallDispatcher extends HandlerRegistry {
         };
         var addresses = new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress);
         Channel channel = connections.get(addresses);
-        Status refusal = channel == null ? Status.CANCELLED : admission.findRefusal(headers, route.role());
+        Status refusal =
+                channel == null ? Status.CANCELLED : admission.findRefusal(headers, route.role(), openCalls.size());
         if (refusal != null) {
             statusListener.accept(refusal.getCode());
             serverCall.close(refusal, new Metadata());
