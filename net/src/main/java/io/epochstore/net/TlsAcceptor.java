@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +65,8 @@ public final class TlsAcceptor implements AutoCloseable {
     private final BooleanSupplier isOverloaded;
     private final int maxHandshakeCount;
     private final HandshakeQueue<PendingConnection> queue = new HandshakeQueue<>();
-    private final HandshakeThrottle throttle = new HandshakeThrottle(System.nanoTime());
+    private final HandshakeThrottle throttle;
+    private final LongSupplier clock;
     private final SequencedSet<PendingConnection> slotHolders = new LinkedHashSet<>();
     private final SequencedSet<PendingConnection> unfinished = new LinkedHashSet<>();
     private final Map<InetAddress, SequencedSet<PendingConnection>> unfinishedByAddress = new HashMap<>();
@@ -79,14 +81,17 @@ public final class TlsAcceptor implements AutoCloseable {
      * @param isOverloaded while true, a {@link HandshakeThrottle} applies
      */
     public TlsAcceptor(String threadName, Supplier<SslContext> contextSupplier, BooleanSupplier isOverloaded) {
-        this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT);
+        this(threadName, contextSupplier, isOverloaded, MAX_HANDSHAKE_COUNT, System::nanoTime);
     }
 
     TlsAcceptor(
             String threadName,
             Supplier<SslContext> contextSupplier,
             BooleanSupplier isOverloaded,
-            int maxHandshakeCount) {
+            int maxHandshakeCount,
+            LongSupplier clock) {
+        this.clock = clock;
+        throttle = new HandshakeThrottle(clock.getAsLong());
         this.maxHandshakeCount = maxHandshakeCount;
         thread = NettyEventLoop.createGroup(NettyEventLoop.createThreadFactory(threadName), 1)
                 .next();
@@ -136,7 +141,7 @@ public final class TlsAcceptor implements AutoCloseable {
 
     private void startBatch() {
         isBatchScheduled = false;
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         boolean needsTokens = isOverloaded.getAsBoolean();
         int batchSize = needsTokens ? Math.min(BATCH_SIZE, throttle.countTokens(nowNanos)) : BATCH_SIZE;
         boolean isThrottled = batchSize < BATCH_SIZE;
@@ -270,7 +275,7 @@ public final class TlsAcceptor implements AutoCloseable {
                 channel.close();
             } else if (recordBytes >= 0
                     && recordBytes >= earlyInput.getUnsignedShort(RECORD_HEADER_BYTES - Short.BYTES)) {
-                queue.addConnection(address, this, System.nanoTime());
+                queue.addConnection(address, this, clock.getAsLong());
                 scheduleBatch(0);
             }
         }

@@ -27,6 +27,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -114,6 +115,24 @@ class TlsAcceptorTest {
         }
 
         assertThat(responses.stream().map(CompletableFuture::join)).containsOnly(Response.DONE);
+    }
+
+    /** The clock stands still, so a handshake that had to wait for a token would never start. */
+    @Test
+    void overloadedServerStartsABurstOfHandshakesWithoutWaiting() throws Exception {
+        int connectionCount = 200;
+        var acceptor = resources.addResource(new TlsAcceptor("tls", this::getContext, () -> true, 4096, () -> 0));
+        Channel listener = bindListener(acceptor);
+        acceptor.enableSynFilter(listener);
+
+        for (int index = 0; index < connectionCount; index++) {
+            Socket socket = resources.addResource(new Socket());
+            // The kernel completes a loopback connection at once, and repeats a dropped attempt after 1 s.
+            socket.connect(listener.localAddress(), 900);
+            socket.getOutputStream().write(INCOMPLETE_CLIENT_HELLO);
+        }
+
+        waitUntil(() -> startedCount.get() == connectionCount);
     }
 
     /** The checks are those for uncaught exceptions and for leaks. */
@@ -229,24 +248,24 @@ class TlsAcceptorTest {
 
     /** Starts a server that closes each connection after its handshake and one byte of the client. */
     private int startAcceptor() {
-        TlsAcceptor acceptor = resources.addResource(new TlsAcceptor(
-                "tls",
-                () -> {
-                    startedCount.incrementAndGet();
-                    return serverCredentials.getRpcContext();
-                },
-                () -> false,
-                MAX_HANDSHAKE_COUNT));
+        TlsAcceptor acceptor = resources.addResource(
+                new TlsAcceptor("tls", this::getContext, () -> false, MAX_HANDSHAKE_COUNT, System::nanoTime));
+        return ((InetSocketAddress) bindListener(acceptor).localAddress()).getPort();
+    }
+
+    private SslContext getContext() {
+        startedCount.incrementAndGet();
+        return serverCredentials.getRpcContext();
+    }
+
+    private Channel bindListener(TlsAcceptor acceptor) {
         Consumer<Channel> onEstablished = channel -> channel.pipeline().addLast(new InputHolder(_ -> {
             serverSessions.add(channel.pipeline().get(SslHandler.class).engine().getSession());
             channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1])).addListener(_ -> channel.close());
         }));
         ServerBootstrap bootstrap = ServerSockets.createBootstrap(
                 fixture.serverLoop.getNettyLoop(), channel -> acceptor.acceptChannel(channel, onEstablished));
-        return ((InetSocketAddress)
-                        ServerSockets.bindChannel(bootstrap, new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
-                                .localAddress())
-                .getPort();
+        return ServerSockets.bindChannel(bootstrap, new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
     }
 
     private TlsConnection connectTls(int port) throws InterruptedException {
