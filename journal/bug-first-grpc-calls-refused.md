@@ -23,4 +23,8 @@ leave the other causes of a long iteration.
 
 **Left.** The first calls are as slow as before. A burst of over 64 at a loop that is loading classes can still be refused with `UNAVAILABLE`, as in any overload.
 
+The record checks `overlap`, `audit` and `scale` break availability rules on 4 saturated CPUs for other reasons: one run of each after the fix had no `OVERLOADED` answer, but 1, 8 and 25 small requests took over 20 s,
+and in `scale` one read failed. The slow request of `overlap` was a node's first gRPC call. gRPC is loaded on a thread of low priority, and first calls took up to 25 s on those CPUs, against at most 1.6 s in the run above.
+The first one reported in each of the others was a Java client's. The earlier failing runs were not examined.
+
 **Tests.** `CallAdmissionTest`, and `bin/reproduce first-grpc-calls-refused`.

@@ -14,6 +14,6 @@ passed once, on 4 CPUs that a build shared for most of the run.
 
 **Cost.** The first `build` of a JVM takes that time instead, and also generates the codecs for responses of the previous version.
 
-**Left.** The first handshakes still count toward the timeout. The client of release 0.2.0 cannot be changed, so on slow enough CPUs its first request can fail, with or without an upgrade.
+**Left.** [The first handshakes still count toward the timeout](bug-first-client-operation-times-out.md). The client of release 0.2.0 cannot be changed, so on slow enough CPUs its first request can fail, with or without an upgrade.
 
 **Test.** `EpochstoreClientTest.firstOperationOfAJvmGeneratesNoMessageCodec`.

@@ -159,11 +159,11 @@ def define_cluster(node_count: int = 3, member_count: int = 1):
         shutil.rmtree(cluster.directory, ignore_errors=True)
 
 
-def start_java_traffic(cluster: GuardedCluster, ca_file: Path) -> tuple[subprocess.Popen, list[str]]:
-    """Runs java/SteadyTraffic.java. Returns its process, and a list that receives each line of its output."""
+def start_java_client(cluster: GuardedCluster, class_name: str, ca_file: Path, *arguments: str) -> subprocess.Popen:
+    """Runs java/CLASS_NAME.java with ca_file, the write token's file, a seed and arguments."""
     lib_directory = max([*Path().glob("lib"), *Path().glob(".build/lib-*")], key=os.path.getmtime)
     java = os.readlink(f"/proc/{cluster.processes['node-2'].pid}/exe")
-    process = subprocess.Popen(
+    return subprocess.Popen(
         [
             java,
             "--enable-native-access=ALL-UNNAMED",
@@ -171,15 +171,22 @@ def start_java_traffic(cluster: GuardedCluster, ca_file: Path) -> tuple[subproce
             "-XX:+UseSerialGC",
             "-cp",
             f"{lib_directory}/*",
-            Path(__file__).parent / "java/SteadyTraffic.java",
+            Path(__file__).parent / f"java/{class_name}.java",
             ca_file,
             cluster.secrets / "write.token",
             f"127.0.0.1:{cluster.get_port('node-2') + 1}",
+            *arguments,
         ],
+        stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
         text=True,
     )
+
+
+def start_java_traffic(cluster: GuardedCluster, ca_file: Path) -> tuple[subprocess.Popen, list[str]]:
+    """Runs java/SteadyTraffic.java. Returns its process, and a list that receives each line of its output."""
+    process = start_java_client(cluster, "SteadyTraffic", ca_file)
     lines: list[str] = []
     threading.Thread(target=lambda: [lines.append(line.strip()) for line in process.stdout], daemon=True).start()
     require(poll_until(lambda: "ok" in lines), f"setup failed: the Java client printed {lines[-1:]}")
