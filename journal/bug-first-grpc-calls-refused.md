@@ -27,4 +27,4 @@ The record checks `overlap`, `audit` and `scale` break availability rules on 4 s
 and in `scale` one read failed. The slow request of `overlap` was a node's first gRPC call. gRPC is loaded on a thread of low priority, and first calls took up to 25 s on those CPUs, against at most 1.6 s in the run above.
 The first one reported in each of the others was a Java client's. The earlier failing runs were not examined.
 
-**Tests.** `CallAdmissionTest`, and `bin/reproduce first-grpc-calls-refused`.
+**Tests.** `CallAdmissionTest`, and `bin/reproduce first-grpc-calls-refused`. The record check that found it passed once after the fix, on 6 CPUs.
