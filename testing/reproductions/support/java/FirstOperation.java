@@ -22,7 +22,8 @@ public final class FirstOperation {
         try (var client = builder.build()) {
             System.out.println("READY");
             System.in.read();
-            System.out.println("RESULT first=" + putBlob(client) + " second=" + putBlob(client) + " third=" + putBlob(client));
+            System.out.println(
+                    "RESULT first=" + putBlob(client) + " second=" + putBlob(client) + " third=" + putBlob(client));
         }
     }
 
