@@ -26,8 +26,10 @@ public final class ActionCache {
     /** A result is parsed in memory. This holds about 25,000 outputs. */
     public static final int MAX_VALUE_BYTES = 4 << 20;
 
-    /** An output that is still undecided then counts as missing. Its proof may need a node that has failed. */
+    /** An output that is still undecided then counts as missing, unless {@link OutputVerifier} extends the check. Its proof may need a node that has failed. */
     static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long EXTENSION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final EntryClient entries;
     private final BlobService blobs;
@@ -130,9 +132,20 @@ public final class ActionCache {
         }
 
         private void checkOutputs(ActionResult result, byte[] value) {
-            timer = entries.loop().schedule(CHECK_TIMEOUT_NANOS, () -> sendAnswer(null));
-            new OutputCheck(entries.loop(), blobs, verifier, account, isSaved -> finish(isSaved ? value : null))
-                    .start(result);
+            var check = new OutputCheck(
+                    entries.loop(), blobs, verifier, account, isSaved -> finish(isSaved ? value : null));
+            scheduleTimeout(check, CHECK_TIMEOUT_NANOS);
+            check.start(result);
+        }
+
+        private void scheduleTimeout(OutputCheck check, long delayNanos) {
+            timer = entries.loop().schedule(delayNanos, () -> {
+                if (check.isDeadlineExtended()) {
+                    scheduleTimeout(check, EXTENSION_POLL_NANOS);
+                } else {
+                    sendAnswer(null);
+                }
+            });
         }
 
         private void finish(byte @Nullable [] value) {

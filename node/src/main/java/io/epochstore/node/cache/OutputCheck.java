@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Decides whether every blob to which an action result refers is saved, also those inside its output directories. */
@@ -37,6 +38,7 @@ final class OutputCheck {
     private final Deque<Listing> unreadListings = new ArrayDeque<>();
     private int pendingReadCount;
     private boolean hasFailed;
+    private BooleanSupplier isVerificationExpired = () -> true;
 
     /** Creates a check that reserves its memory in {@code account}, which the caller closes after {@code callback}. */
     OutputCheck(
@@ -62,6 +64,11 @@ final class OutputCheck {
         addReferences(OutputReferences.fromResult(result));
     }
 
+    /** Whether the check may continue beyond {@link ActionCache#CHECK_TIMEOUT_NANOS}. */
+    boolean isDeadlineExtended() {
+        return !isVerificationExpired.getAsBoolean();
+    }
+
     private void addReferences(Optional<OutputReferences> references) {
         hasFailed |= references.isEmpty();
         references.ifPresent(found -> {
@@ -77,7 +84,7 @@ final class OutputCheck {
         if (hasFailed) {
             callback.accept(false);
         } else {
-            verifier.verifyOutputs(outputs, deadlineNanos, callback);
+            isVerificationExpired = verifier.verifyOutputs(outputs, deadlineNanos, callback);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -37,7 +38,14 @@ final class OutputVerifier {
     /** Checks of more than one slice would otherwise share the replicas until all of them time out. */
     private static final int MAX_RUNNING_LARGE_CHECK_COUNT = 2;
 
-    private record Check(Iterator<Blob> remainingOutputs, long deadlineNanos, Consumer<Boolean> callback) {}
+    /** Keeps a lookup within Bazel's default timeout of 60 s. */
+    private static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(47);
+
+    private static final long EXTENSION_NANOS_PER_SLICE = TimeUnit.SECONDS.toNanos(1);
+
+    /** {@code extensionNanos} is added to {@code deadlineNanos} while no check is queued. */
+    private record Check(
+            Iterator<Blob> remainingOutputs, long deadlineNanos, long extensionNanos, Consumer<Boolean> callback) {}
 
     private final EventLoop loop;
     private final BiConsumer<List<Digest>, Consumer<Map<Digest, Long>>> savedSizeQuery;
@@ -56,19 +64,27 @@ final class OutputVerifier {
         this.indexCheck = indexCheck;
     }
 
-    /** Tells {@code callback} whether all {@code outputs}, which may repeat, are saved. Starts no reads after {@code deadlineNanos}. */
-    void verifyOutputs(Collection<Blob> outputs, long deadlineNanos, Consumer<Boolean> callback) {
-        var check = new Check(outputs.iterator(), deadlineNanos, callback);
-        if (outputs.stream()
+    /**
+     * Tells {@code callback} whether all {@code outputs}, which may repeat, are saved. Returns whether the check has expired, after which it starts no reads.
+     * That is at {@code deadlineNanos}, or later for a large check that delays no other.
+     */
+    BooleanSupplier verifyOutputs(Collection<Blob> outputs, long deadlineNanos, Consumer<Boolean> callback) {
+        double sliceCount = outputs.stream()
                         .filter(this::needsVerification)
-                        .mapToLong(OutputVerifier::getChargeBytes)
+                        .mapToDouble(output -> Math.max(output.size(), MIN_CHARGE_BYTES))
                         .sum()
-                <= SLICE_BYTES) {
+                / SLICE_BYTES;
+        boolean isLarge = sliceCount > 1;
+        long extensionNanos =
+                isLarge ? Math.min((long) (sliceCount * EXTENSION_NANOS_PER_SLICE), MAX_EXTENSION_NANOS) : 0;
+        var check = new Check(outputs.iterator(), deadlineNanos, extensionNanos, callback);
+        if (!isLarge) {
             verifyNextSlice(check, callback);
         } else {
             queuedChecks.addLast(check);
             startQueuedChecks();
         }
+        return () -> isExpired(check);
     }
 
     /** Starts the newest first, since it has the most time left. */
@@ -146,7 +162,7 @@ final class OutputVerifier {
     }
 
     private boolean isExpired(Check check) {
-        return loop.readNanos() - check.deadlineNanos >= 0;
+        return loop.readNanos() - check.deadlineNanos >= (queuedChecks.isEmpty() ? check.extensionNanos : 0);
     }
 
     private static long getChargeBytes(Blob output) {

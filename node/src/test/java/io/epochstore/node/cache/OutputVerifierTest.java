@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,15 +73,56 @@ class OutputVerifierTest {
         assertThat(results).containsExactly(true, false);
     }
 
-    /** Records a late result as a miss, as the action cache does. */
+    @Test
+    void largeCheckOutlastsTheTimeoutOnAnIdleVerifier() {
+        BooleanSupplier isExpired = startCheck(0, 20_000);
+        scheduler.runFor(Duration.ofSeconds(9));
+        assertThat(isExpired.getAsBoolean()).isFalse();
+
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(results).containsExactly(true);
+    }
+
+    @Test
+    void extendedCheckYieldsToAQueuedOne() {
+        startCheck(0, 20_000);
+        startCheck(1, 20_000);
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(results).isEmpty();
+
+        lookUpAction(2, 1000);
+        scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(results).containsExactly(false, true);
+    }
+
+    @Test
+    void extensionIsBounded() {
+        startCheck(0, 200_000);
+
+        scheduler.runFor(Duration.ofSeconds(51));
+        assertThat(results).containsExactly(false);
+    }
+
+    private BooleanSupplier startCheck(int actionIndex, int outputCount) {
+        return verifier.verifyOutputs(
+                createOutputs(actionIndex, outputCount),
+                loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS,
+                results::add);
+    }
+
+    /** Records a result after the unextended deadline as a miss. */
     private void lookUpAction(int actionIndex, int outputCount) {
         long deadlineNanos = loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS;
         verifier.verifyOutputs(
-                IntStream.range(0, outputCount)
-                        .mapToObj(index -> new Blob(new Digest(actionIndex, index, index, index), OUTPUT_BYTES))
-                        .toList(),
+                createOutputs(actionIndex, outputCount),
                 deadlineNanos,
                 isSaved -> results.add(isSaved && loop.readNanos() - deadlineNanos < 0));
+    }
+
+    private static List<Blob> createOutputs(int actionIndex, int outputCount) {
+        return IntStream.range(0, outputCount)
+                .mapToObj(index -> new Blob(new Digest(actionIndex, index, index, index), OUTPUT_BYTES))
+                .toList();
     }
 
     private void findSavedSizes(List<Digest> digests, Consumer<Map<Digest, Long>> callback) {
