@@ -13,8 +13,8 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * The storage nodes of one map that keep the ledger's high-water marks: those that are neither failed nor retired. They
- * are identified by store ID, since a node with a new data directory has lost its mark.
+ * The storage nodes of one map that keep the ledger's high-water marks: those that are not failed, retired or a stopped spare.
+ * They are identified by store ID, since a node with a new data directory has lost its mark.
  *
  * <p>With three nodes, only all of them share two with every write quorum. But a process that has not restarted has forgotten
  * nothing, so it alone suffices as the shared node.
@@ -43,8 +43,9 @@ public record WitnessSet(List<UUID> storeIds, @Since(3) List<Incarnation> readPa
     }
 
     public static WitnessSet fromMap(ClusterMap map) {
-        List<NodeInfo> nodes =
-                map.nodes().stream().filter(WitnessSet::isWitness).toList();
+        List<NodeInfo> nodes = map.nodes().stream()
+                .filter(node -> isWitness(node) && !isStoppedSpare(map, node))
+                .toList();
         List<Incarnation> upProcesses = nodes.stream()
                 .filter(node -> node.health() == NodeHealth.UP)
                 .map(node -> new Incarnation(node.storeId(), node.incarnation()))
@@ -57,6 +58,14 @@ public record WitnessSet(List<UUID> storeIds, @Since(3) List<Incarnation> readPa
 
     public static boolean isWitness(NodeInfo node) {
         return node.health() != NodeHealth.FAILED && node.state() != NodeState.RETIRED;
+    }
+
+    /** Such a node is safe to stop and never becomes {@code FAILED}. It leaves and rejoins the set as a failed one does. */
+    private static boolean isStoppedSpare(ClusterMap map, NodeInfo node) {
+        return map.hasVersion3Rules()
+                && map.hasPlacement()
+                && node.health() == NodeHealth.DOWN
+                && (node.state() == NodeState.PENDING || node.state() == NodeState.DRAINED);
     }
 
     /** Returns {@code k}: how many of the nodes must store the mark of a decision. */

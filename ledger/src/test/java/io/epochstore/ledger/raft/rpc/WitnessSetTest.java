@@ -2,13 +2,18 @@ package io.epochstore.ledger.raft.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.HighWaterMark;
 import io.epochstore.core.message.Response;
+import io.epochstore.ledger.LedgerFixture;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The quorums of three nodes, of which the last is {@code DOWN}. */
 class WitnessSetTest {
@@ -42,6 +47,25 @@ class WitnessSetTest {
                     .allMatch(readers -> writerSet.countResponders(readers) >= 2
                             || !Collections.disjoint(registeredWriters, readers));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false, 4", "2, true, 4", "3, false, 3", "3, true, 3"})
+    void omitsADownNodeThatIsPendingOrDrainedFromVersion3(int clusterVersion, boolean isDrained, int expectedCount) {
+        LedgerFixture fixture = new LedgerFixture(4, 1, clusterVersion);
+        fixture.addNodes(fixture.registerNodes(3, 3));
+        List<String> spareNames = fixture.registerNodes(1, 3);
+        if (isDrained) {
+            fixture.addNodes(spareNames);
+            fixture.runOperation(OperationType.DRAIN, spareNames.getFirst());
+        }
+        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(4);
+
+        fixture.setHealth(NodeHealth.DOWN, spareNames.getFirst());
+        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(expectedCount);
+
+        fixture.setHealth(NodeHealth.DOWN, "node-1");
+        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(expectedCount);
     }
 
     /** Each node is silent, or answers from its registered process or from another one. */
