@@ -20,6 +20,9 @@ final class HistoryCopier {
     private final MemberClient client;
     private final HistoryArchive archive;
 
+    /** Whether all voters have answered since the archive was last complete, and none had the missing chunks. */
+    private volatile boolean isGapPermanent;
+
     HistoryCopier(RatisReplica replica, MemberClient client, HistoryArchive archive) {
         this.replica = replica;
         this.client = client;
@@ -44,6 +47,7 @@ final class HistoryCopier {
         boolean haveAllAnswered = true;
         for (Voter voter : replica.getVoterSet().listAllVoters()) {
             if (isArchiveComplete()) {
+                isGapPermanent = false;
                 return true;
             }
             try {
@@ -53,7 +57,15 @@ final class HistoryCopier {
                 haveAllAnswered = false;
             }
         }
+        if (haveAllAnswered) {
+            isGapPermanent = !isArchiveComplete();
+        }
         return haveAllAnswered || isArchiveComplete();
+    }
+
+    /** Whether the archive lacks chunks that another member may have. Does not block. */
+    boolean isCopyPending() {
+        return !isGapPermanent && !isArchiveComplete();
     }
 
     private boolean isArchiveComplete() {

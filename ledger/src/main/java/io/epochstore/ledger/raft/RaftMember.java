@@ -170,6 +170,15 @@ public final class RaftMember implements Closeable {
     }
 
     public MemberStatus getStatus() {
+        return createStatus(log.isCaughtUp());
+    }
+
+    /** The member's role derives from this. Until it has copied the history, no other member's disk may be replaced. */
+    private MemberStatus getReportedStatus() {
+        return createStatus(log.isCaughtUp() && !historyCopier.isCopyPending());
+    }
+
+    private MemberStatus createStatus(boolean isCaughtUp) {
         Voter leader = replica.findLeader();
         return new MemberStatus(
                 replica.getSelf(),
@@ -182,7 +191,7 @@ public final class RaftMember implements Closeable {
                 supervisor.getEarlierAppliedIndex(),
                 replica.isLeader(),
                 leader == null ? null : leader.name(),
-                log.isCaughtUp(),
+                isCaughtUp,
                 host.findCredentialStatus());
     }
 
@@ -194,7 +203,7 @@ public final class RaftMember implements Closeable {
                         .map(Voter::address)
                         .filter(address -> !address.equals(ownAddress))
                         .toList()));
-        statuses.add(getStatus());
+        statuses.add(getReportedStatus());
         statuses.forEach(versions::recordStatus);
         return statuses;
     }
@@ -319,7 +328,7 @@ public final class RaftMember implements Closeable {
     private MemberReply handleCall(MemberRequest request) throws IOException, MembershipException {
         return switch (request) {
             case MemberRequest.CallRatis call -> replica.handleCall(call);
-            case MemberRequest.GetStatus _ -> getStatus();
+            case MemberRequest.GetStatus _ -> getReportedStatus();
             case MemberRequest.AnnounceVersion(MemberAddress address, ProcessVersion version) -> {
                 versions.recordVersion(address, version);
                 yield getStatus();

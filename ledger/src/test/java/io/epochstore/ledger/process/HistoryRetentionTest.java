@@ -44,6 +44,9 @@ class HistoryRetentionTest {
                 ledger.waitUntilReady(member);
             }
 
+            // A disk's replacement has no removal to refuse, so the operator must see that the copy is incomplete.
+            waitUntil(() -> assertThat(listStartingNames(ledger)).containsExactly("ledger-4", "ledger-5", "ledger-6"));
+
             // Each attempt is a new request, since one whose wait an election has interrupted keeps an unknown outcome.
             var refusal = Awaitility.await()
                     .atMost(Duration.ofMinutes(1))
@@ -58,6 +61,7 @@ class HistoryRetentionTest {
             }
             waitUntil(() ->
                     assertThat(ledger.getDirectory(4).resolve(FIRST_CHUNK)).isRegularFile());
+            waitUntil(() -> assertThat(listStartingNames(ledger)).isEmpty());
             ledger.sendChange(4, "POST", "/v1/ledger/members", replacement).requireStatus(200);
             assertThat(ledger.awaitFresh(5, "/v1/history?limit=100000").findValues("epoch"))
                     .hasSize((int) ledger.getEpoch(5));
@@ -90,5 +94,14 @@ class HistoryRetentionTest {
                             .getFirst()
                             .epoch());
         }
+    }
+
+    private static List<String> listStartingNames(TestLedger ledger) {
+        return ledger.awaitFresh(4, "/v1/ledger/members")
+                .get("members")
+                .valueStream()
+                .filter(member -> member.get("role").asString().equals("starting"))
+                .map(member -> member.get("name").asString())
+                .toList();
     }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param startId differs at each start of the process, and so whenever the disk may have been exchanged
  * @param earlierAppliedIndex its applied index of at least 5 s ago, or -1
  * @param leaderName null if it knows no leader
- * @param isCaughtUp whether it is a voter that has applied an entry committed after its start
+ * @param isCaughtUp whether it is a voter that has applied an entry committed after its start. In an answer to
+ *     {@code GetStatus}, it has also copied the history
  * @param credentials null without TLS
  * @param bootId of the member's machine, or null if that has none
  */
