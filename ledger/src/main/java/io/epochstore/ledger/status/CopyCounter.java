@@ -10,11 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Counts the cluster's partitions, blobs and bytes by their number of live copies. */
 final class CopyCounter {
+    /** An older heartbeat says nothing of the node's present damage, lag and blobs. Longer than the pauses that peers tolerate. */
+    private static final long MAX_HEARTBEAT_AGE_NANOS = TimeUnit.SECONDS.toNanos(7);
+
     private CopyCounter() {}
 
     /** Returns one element for each number of live copies, from 0 to 3. */
@@ -52,7 +56,7 @@ final class CopyCounter {
                 .toList();
     }
 
-    /** A node stops counting before it is {@code DOWN}, unless only this member fails to hear it. */
+    /** A node stops counting before it is {@code DOWN}. If only this member fails to hear it, it counts until its heartbeat is outdated. */
     private static Map<Integer, ServingNode> collectServingNodes(ClusterMap map, ClusterObservation observation) {
         Set<Integer> suspectIds =
                 NodeObservation.collectAccusers(observation.nodes()).keySet();
@@ -60,7 +64,8 @@ final class CopyCounter {
         map.nodes().forEach(node -> {
             NodeObservation observed = observation.getNode(node.id());
             boolean hasStopped = observed.isSilent() && (suspectIds.contains(node.id()) || observed.hasDiskFault());
-            if (node.isLive() && observed.reachability().isReachable() && !hasStopped) {
+            boolean isOutdated = observed.heartbeatAgeNanos() >= MAX_HEARTBEAT_AGE_NANOS;
+            if (node.isLive() && observed.reachability().isReachable() && !hasStopped && !isOutdated) {
                 nodes.put(node.id(), new ServingNode(node, observed));
             }
         });

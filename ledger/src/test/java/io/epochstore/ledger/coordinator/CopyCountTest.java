@@ -91,6 +91,25 @@ class CopyCountTest {
         assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(2);
     }
 
+    /** The member's own pings succeed, and no heartbeat tells it of the missed writes. */
+    @Test
+    void outdatedHeartbeatsProveNoCopy() {
+        fixture.isLeader = false;
+        fixture.nodes.values().forEach(peer -> peer.reachesLedger = false);
+        fixture.runSeconds(4);
+        assertThat(fixture.describeCluster().minLiveCopies()).isEqualTo(3);
+
+        node.maxBlobCount = 10;
+        fixture.blobsPerPartition = 15;
+        fixture.runSeconds(10);
+        assertThat(listBlobCounts()).containsExactly(1280L, 0L, 0L, 0L);
+        assertThat(fixture.listCheckCodes()).contains("NODE_SILENT");
+
+        fixture.nodes.values().forEach(peer -> peer.reachesLedger = true);
+        fixture.runSeconds(10);
+        assertThat(listBlobCounts()).containsExactly(0L, 0L, 640L, 1280L);
+    }
+
     @Test
     void damagedAndMissingCopiesDoNotCount() {
         node.damagedPartitions = List.of(1, 2);

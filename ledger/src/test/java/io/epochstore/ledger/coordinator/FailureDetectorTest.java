@@ -73,7 +73,7 @@ class FailureDetectorTest {
         fixture.runSeconds(30);
 
         assertThat(fixture.getState().getEpoch()).isEqualTo(initialEpoch);
-        assertThat(fixture.listCheckCodes()).containsExactly("NODE_SILENT");
+        assertThat(fixture.listCheckCodes()).containsExactly("REDUCED_REDUNDANCY", "NODE_SILENT");
     }
 
     @Test
