@@ -76,7 +76,10 @@ final class LossDeclaration {
         BitSet affectedPartitions = new BitSet();
         digests.forEach(digest -> affectedPartitions.set(map.getPartition(digest)));
         SafetyCheck.listUncoveredPartitions(
-                        draft.getBase(), nodeIds, id -> map.getNode(id).health() == NodeHealth.UP)
+                        draft.getBase(),
+                        nodeIds,
+                        id -> map.getNode(id).health() == NodeHealth.UP,
+                        /* includesFormerHolders= */ map.hasVersion3Rules())
                 .forEach(affectedPartitions::set);
         return affectedPartitions.cardinality();
     }

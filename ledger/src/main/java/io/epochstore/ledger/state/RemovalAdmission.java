@@ -185,10 +185,11 @@ public final class RemovalAdmission {
      */
     private Optional<Blocker> findCoverBlocker(List<Integer> affectedPartitions) {
         IntPredicate hasResponded = id -> evidence.hasResponded(map.getNode(id));
-        List<Integer> partitions =
-                SafetyCheck.listUncoveredPartitions(state, listSilentNodeIds(affectedPartitions), hasResponded).stream()
-                        .filter(Set.copyOf(affectedPartitions)::contains)
-                        .toList();
+        List<Integer> partitions = SafetyCheck.listUncoveredPartitions(
+                        state, listSilentNodeIds(affectedPartitions), hasResponded, /* includesFormerHolders= */ false)
+                .stream()
+                .filter(Set.copyOf(affectedPartitions)::contains)
+                .toList();
         if (partitions.isEmpty()) {
             return Optional.empty();
         }

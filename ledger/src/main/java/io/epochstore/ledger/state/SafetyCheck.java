@@ -37,8 +37,13 @@ public final class SafetyCheck {
                 .toList();
     }
 
-    /** Returns the partitions with a set of {@code nodeIds} that {@code group} would not cover if those outside it had failed. */
-    static List<Integer> listUncoveredPartitions(LedgerState state, Collection<Integer> nodeIds, IntPredicate group) {
+    /**
+     * Returns the partitions with a set of {@code nodeIds} that {@code group} would not cover if those outside it had failed.
+     *
+     * @param includesFormerHolders whether all sets of a partition count as sets of its former holders
+     */
+    static List<Integer> listUncoveredPartitions(
+            LedgerState state, Collection<Integer> nodeIds, IntPredicate group, boolean includesFormerHolders) {
         NodeFilter filter = new NodeFilter(nodeIds);
         ClusterMap map = state.map().withFailedNodes(node -> filter.containsNode(node.id()) && !group.test(node.id()));
         return listPartitions(state, filter, partition -> {
@@ -48,8 +53,9 @@ public final class SafetyCheck {
                     || (!map.hasVersion3Rules()
                             && !assignment.isAssignedTo(id)
                             && map.getNode(id).health() != NodeHealth.UP);
+            boolean isFormerHolder = includesFormerHolders && filter.isFormerHolderOf(assignment);
             return Stream.concat(Stream.of(assignment.current()), assignment.previous().stream())
-                    .anyMatch(set -> filter.intersectsSet(set)
+                    .anyMatch(set -> (isFormerHolder || filter.intersectsSet(set))
                             && CoverRule.findClause(map, assignment, set, coverGroup) == null);
         });
     }

@@ -8,6 +8,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The two steps of a declared loss, and its gates, on the members of partition 0. */
 class LossDeclarationTest {
@@ -89,6 +92,28 @@ class LossDeclarationTest {
 
         restartWithMissingRecords(second);
         assertThat(isCovered()).isFalse();
+    }
+
+    /** Version 2 must store the count that release 0.2.0 stores. */
+    @ParameterizedTest
+    @CsvSource({"2, true, 0", "3, true, 12", "3, false, 0"})
+    void declarationCountsThePartitionsThatWaitForADrainedNode(
+            int clusterVersion, boolean areReplicasLost, int expectedCount) {
+        var cluster = new LedgerFixture(4, 1, clusterVersion);
+        cluster.addNodes(cluster.registerNodes(4, 4));
+        cluster.runOperation(OperationType.DRAIN, "node-4");
+        cluster.setHealth(NodeHealth.DOWN, "node-4");
+        if (areReplicasLost) {
+            String[] names = {"node-1", "node-2", "node-3"};
+            Stream.of(names).forEach(name -> cluster.restartNode(name, cluster.createId()));
+            cluster.submitOperation(DECLARE_LOSS, names);
+            cluster.confirmLosses();
+        }
+
+        Operation operation = cluster.submitOperation(DECLARE_LOSS, "node-4");
+
+        assertThat(operation.isActive()).isTrue();
+        assertThat(operation.affectedPartitionCount()).isEqualTo(expectedCount);
     }
 
     @Test
