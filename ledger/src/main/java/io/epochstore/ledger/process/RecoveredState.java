@@ -47,6 +47,7 @@ final class RecoveredState {
         long nodeEpoch =
                 Math.max(survey.getHighestEpoch(), survey.getHighestMark().getRecoveredEpoch());
         long epoch = Math.max(map.epoch(), nodeEpoch) + EPOCH_MARGIN;
+        List<NodeInfo> nodes = map.nodes();
         List<Assignment> assignments = map.assignments();
         List<PartitionRecord> partitionRecords = source.partitionRecords();
         NavigableMap<Long, Operation> operations = new TreeMap<>(source.operations());
@@ -57,6 +58,8 @@ final class RecoveredState {
                     assignments.stream().map(RecoveredState::orderHomeBackfill).toList();
             // The lost epochs may have finished or superseded them.
             operations.values().removeIf(Operation::isActive);
+            // Without an active retire, a draining node must keep its data.
+            nodes = nodes.stream().map(node -> node.withRetiring(false)).toList();
         }
         NavigableMap<Integer, NodeRecord> nodeRecords = new TreeMap<>();
         map.nodes()
@@ -76,7 +79,7 @@ final class RecoveredState {
                 epoch,
                 map.partitionBits(),
                 map.settings(),
-                map.nodes(),
+                nodes,
                 assignments,
                 map.lostDigests(),
                 map.clusterVersion());

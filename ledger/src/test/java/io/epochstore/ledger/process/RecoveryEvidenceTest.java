@@ -229,6 +229,18 @@ class RecoveryEvidenceTest {
                 .noneMatch(check -> check.advice().contains("wait for their retire"));
     }
 
+    /** A node with {@code isRetiring} deletes the partitions that it has been drained of. */
+    @Test
+    void keepsANodeRetiringOnlyWithItsOperation() throws IOException {
+        LedgerState backup = cluster.getState();
+        cluster.submitOperation(OperationType.RETIRE, "node-4");
+        startNodes();
+
+        assertThat(recoverLedger(backup).map().findNode("node-4").isRetiring()).isFalse();
+        assertThat(recoverLedger(cluster.getState()).map().findNode("node-4").isRetiring())
+                .isTrue();
+    }
+
     private void startNodes() {
         cluster.getMap().nodes().stream()
                 .filter(node -> node.state() != NodeState.RETIRED)
