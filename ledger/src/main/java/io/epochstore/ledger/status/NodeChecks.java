@@ -161,7 +161,8 @@ final class NodeChecks {
 
     /**
      * A node stays marked as full until 1% is free, but accepts writes as soon as it has any space. The only live member
-     * without the mark refuses a blob until a full one has stored it.
+     * without the mark refuses a blob until a full one has stored it. Members that are not live accept no write either, and
+     * count if another lacks space.
      */
     private int countRefusingMembers(int partition, NodeFilter fullNodes) {
         List<NodeInfo> members = map.getAssignment(partition).current().listNodeIds().stream()
@@ -169,11 +170,14 @@ final class NodeChecks {
                 .toList();
         boolean hasTwoFullMembers = members.stream().allMatch(NodeInfo::isLive)
                 && members.stream().filter(NodeInfo::isFull).count() == 2;
-        return (int) members.stream()
-                .filter(node -> (hasTwoFullMembers && !node.isFull())
-                        || (fullNodes.containsNode(node.id())
-                                && getObservation(node).getStatistics().freeBytes() <= 0))
-                .count();
+        Predicate<NodeInfo> isRefusing = node -> (hasTwoFullMembers && !node.isFull())
+                || (fullNodes.containsNode(node.id())
+                        && getObservation(node).getStatistics().freeBytes() <= 0);
+        return members.stream().anyMatch(isRefusing)
+                ? (int) members.stream()
+                        .filter(isRefusing.or(node -> !node.isLive()))
+                        .count()
+                : 0;
     }
 
     private NodeObservation getObservation(NodeInfo node) {

@@ -59,6 +59,17 @@ class FullnessTest {
     }
 
     @Test
+    void checkCountsAMemberThatIsDownAsRefusing() {
+        var cluster = new CoordinatorFixture(3, 3);
+        cluster.killNodes("node-2");
+        cluster.nodes.get("node-1").freeBytes = 0;
+        cluster.runSeconds(3);
+
+        assertThat(cluster.getCheck("NODE_FULL").message())
+                .contains(" 0 partitions save new blobs with only 2 copies, and 128 refuse writes");
+    }
+
+    @Test
     void nodeThatIsFullInOneHeartbeatMakesNoEpoch() {
         long expectedEpoch = fixture.getState().getEpoch();
 
