@@ -82,8 +82,8 @@ public record LedgerState(
     }
 
     /**
-     * Whether a retire of the node is active. {@code isRetiring} stays set if a recovery drops the retire, and in version 2 if
-     * an add supersedes it.
+     * Whether a retire of the node is active. {@code isRetiring} stays set in version 2 if an add supersedes the retire, or if a
+     * recovery by release 0.2.0 drops it.
      */
     public boolean isBeingRetired(NodeInfo node) {
         return node.isRetiring() && isClaimed(node.id(), operation -> operation.getType() == OperationType.RETIRE);
