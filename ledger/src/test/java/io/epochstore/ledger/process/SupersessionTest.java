@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a running ledger with all of its members decides while a recovery may have replaced it. */
@@ -65,11 +67,12 @@ class SupersessionTest {
     }
 
     /** A recovery may have missed node-1, and node-2 may have returned with a disk from before its mark. */
-    @Test
-    void countsARestartedNodeOnlyTogetherWithTwoOthers() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void countsARestartedNodeOnlyTogetherWithTwoOthers(int nodeCount) throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
-            List<StubNode> nodes = ledger.startPlacedNodes(5);
-            nodes.subList(2, 5).forEach(node -> node.setReachable(false));
+            List<StubNode> nodes = ledger.startPlacedNodes(nodeCount);
+            nodes.subList(2, nodeCount).forEach(node -> node.setReachable(false));
             ledger.setScrubRate(1, 1);
 
             nodes.get(1).moveToNewPort();

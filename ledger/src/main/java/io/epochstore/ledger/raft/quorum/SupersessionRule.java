@@ -22,8 +22,8 @@ public record SupersessionRule(ClusterMap map, long term, Collection<String> los
     /** A recovery may have missed one node. */
     public static final int WITNESS_COUNT = 2;
 
-    /** With fewer nodes, a third answer would be missing whenever 2 nodes are down. */
-    private static final int MIN_NODE_COUNT_FOR_OLD_DISK = 5;
+    /** With 3 nodes, a third answer would be missing whenever one node is down. */
+    private static final int MIN_NODE_COUNT_FOR_OLD_DISK = 4;
 
     /** Whether the cluster is large enough to require a third answer in place of a restarted node's. */
     public boolean toleratesOldDisk() {
