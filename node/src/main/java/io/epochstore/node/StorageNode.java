@@ -133,7 +133,7 @@ public final class StorageNode implements RequestHandler {
         controlHandler = new ControlHandler(context, registrar, lease);
         readHandler = new ReadHandler(context, config.cacheBytes(), readMeter, sync::recordClientLatency);
         var confirmedCopies = new ConfirmedCopies(context, lease);
-        existenceHandler = new ExistenceHandler(context, lease, majorityCheck.getFence(), confirmedCopies);
+        existenceHandler = new ExistenceHandler(context, lease, majorityCheck, confirmedCopies);
         retryMeter = new RetryMeter(loop);
         var acknowledger =
                 new WriteAcknowledger(context, majorityCheck, lease, confirmedCopies, writeMeter, latencyNanos -> {

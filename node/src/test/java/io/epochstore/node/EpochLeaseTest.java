@@ -220,6 +220,20 @@ class EpochLeaseTest extends NodeTestBase {
         assertThat(checkDigest(1, true)).isEqualTo(Holding.HELD);
     }
 
+    /** To a node whose clocks were frozen, a declared loss looks like a network partition that has just begun. */
+    @Test
+    void verifiedCheckNeedsTheLedgersMajorityAlthoughTheLeaseLasts() {
+        call(1, new Put(firstEpoch, DIGEST, CONTENT));
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+
+        assertThat(checkDigest(1, true)).isEqualTo(Holding.HELD);
+        assertThat(hasLease(1)).isTrue();
+
+        ScriptedLedger.MEMBERS.forEach(network::reconnect);
+        scheduler.runFor(LEASE_DURATION);
+        assertThat(checkDigest(1, true)).isEqualTo(Holding.ACKNOWLEDGED);
+    }
+
     @Test
     void nodeThatHasLearnedOfItsLossAcknowledgesNoCopy() {
         assertHoldingsAfterFault(() -> List.of(1, 2).forEach(this::failNodeWithoutItsKnowledge), Holding.HELD);

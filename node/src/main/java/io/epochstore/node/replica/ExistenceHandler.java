@@ -9,10 +9,11 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.node.membership.LeaseKeeper;
 import io.epochstore.node.membership.LocalView;
+import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.NodeContext;
-import io.epochstore.node.membership.WriteFence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -20,13 +21,14 @@ import java.util.function.Predicate;
 public final class ExistenceHandler {
     private final NodeContext context;
     private final LeaseKeeper lease;
-    private final WriteFence fence;
+    private final MajorityCheck majorityCheck;
     private final ConfirmedCopies confirmedCopies;
 
-    public ExistenceHandler(NodeContext context, LeaseKeeper lease, WriteFence fence, ConfirmedCopies confirmedCopies) {
+    public ExistenceHandler(
+            NodeContext context, LeaseKeeper lease, MajorityCheck majorityCheck, ConfirmedCopies confirmedCopies) {
         this.context = context;
         this.lease = lease;
-        this.fence = fence;
+        this.majorityCheck = majorityCheck;
         this.confirmedCopies = confirmedCopies;
     }
 
@@ -51,20 +53,32 @@ public final class ExistenceHandler {
                         request.isLeaseOptional() && !lease.hasLease()
                                 ? BatchVerification.Scope.ALL_COPIES
                                 : BatchVerification.Scope.SMALL_COPIES,
-                        intactDigests -> responder.accept(createHoldings(request, intactDigests::contains)));
+                        intactDigests -> answerVerifiedCheck(request, intactDigests, responder));
             } else {
                 responder.accept(createHoldings(request, _ -> true));
             }
         });
     }
 
+    /** A check that replaces an upload passes the majority check of a write (P9), since a lease outlasts a freeze of the clocks. */
+    private void answerVerifiedCheck(CheckDigests request, Set<Digest> intactDigests, Consumer<Response> responder) {
+        if (intactDigests.isEmpty() || request.isLeaseOptional() || !lease.hasLease() || lease.useWriteLease()) {
+            responder.accept(createHoldings(request, intactDigests::contains));
+            return;
+        }
+        majorityCheck.awaitMajority(
+                context.loop().readNanos(),
+                hasMajority -> responder.accept(
+                        createHoldings(request, digest -> hasMajority && intactDigests.contains(digest))));
+    }
+
     /** Reads the epoch, the lease and all states in one step, whatever changed during a verification. */
-    private Holdings createHoldings(CheckDigests request, Predicate<Digest> isIntact) {
+    private Holdings createHoldings(CheckDigests request, Predicate<Digest> isEligible) {
         LocalView view = context.view();
         boolean mayAnswerAbsent = view.mayAnswerAbsent(request.epoch());
         // A verified check replaces an upload. Without a lease, the node's loss may have been declared.
         boolean isInService = view.isAtLeast(request.epoch())
-                && fence.findRefusal(view.getReportedEpoch()) == null
+                && majorityCheck.getFence().findRefusal(view.getReportedEpoch()) == null
                 && (lease.hasLease() || !request.shouldVerify() || request.isLeaseOptional());
         List<Holding> holdings = new ArrayList<>(request.digests().size());
         for (Digest digest : request.digests()) {
@@ -72,7 +86,7 @@ public final class ExistenceHandler {
                     switch (context.store().getCopyState(digest)) {
                         case ABSENT -> mayAnswerAbsent ? Holding.ABSENT : Holding.UNKNOWN;
                         case DURABLE ->
-                            isInService && isIntact.test(digest) && mayAcknowledge(digest)
+                            isInService && isEligible.test(digest) && mayAcknowledge(digest)
                                     ? Holding.ACKNOWLEDGED
                                     : Holding.HELD;
                         case PENDING, DAMAGED -> Holding.UNKNOWN;
