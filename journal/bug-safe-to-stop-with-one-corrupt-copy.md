@@ -8,7 +8,7 @@
 
 **Fix.** While a node enters maintenance, its peers verify their copies of the shared partitions with the verifier that a release uses, and
 list the remaining partitions in their heartbeats. A peer counts once it is done and has no damage. Withholding sync reports instead would
-need no new field, but would also delay covers and settling by as long, and was not built. It needs `upgrade commit 3`.
+need no new field, but would also delay covers and settling by as long, and was not built. It needs [upgraded nodes](bug-old-peer-counts-corrupt-copy.md).
 
 **Cost.** Each maintenance reads twice the node's data. Six nodes on one disk and 10 cores of a shared AMD EPYC machine held 4,096 blobs of
 1 MiB, without traffic. Each entered maintenance and was resumed in turn, in alternating runs:

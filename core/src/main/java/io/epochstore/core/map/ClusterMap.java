@@ -164,7 +164,7 @@ public record ClusterMap(
     }
 
     private boolean isVerificationEnabled() {
-        return hasVersion3Rules() && settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
+        return settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

@@ -69,7 +69,9 @@ final class AbsenceTimers {
                 NodeTimers timers = oldTimers.getOrDefault(node.id(), new NodeTimers());
                 timers.down.recordCondition(awaitsRepair, epoch, nowNanos);
                 // Verification can take longer than the maintenance may, and the node runs meanwhile.
-                boolean isWaiting = state.map().awaitsVerification(node) && node.health() == NodeHealth.UP;
+                boolean isWaiting = state.map().awaitsVerification(node)
+                        && node.health() == NodeHealth.UP
+                        && state.supportsVerification();
                 timers.maintenance.recordCondition(node.state().isMaintenance() && !isWaiting, epoch, nowNanos);
                 timersByNodeId.put(node.id(), timers);
             }

@@ -15,6 +15,7 @@ import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
+import io.epochstore.ledger.state.NodeRecord;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
@@ -42,8 +43,6 @@ final class AdmissionProbe {
 
     /** After this time no further node is asked to sync, although the map may keep changing. */
     private static final long SYNC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final int FIRST_VERSION_WITH_SYNC = 3;
 
     /** The command for the evidence so far, and the partitions for which that lacks only a sync. */
     private record Evaluation(Command command, boolean isAdmitted, List<Integer> partitionsToSync) {}
@@ -222,10 +221,7 @@ final class AdmissionProbe {
     private boolean canRespondersSync() {
         LedgerState state = ledger.getState();
         return state.map().hasVersion3Rules()
-                || responders.keySet().stream()
-                        .map(state::getNodeRecord)
-                        .allMatch(record ->
-                                record.version() != null && record.version().maxVersion() >= FIRST_VERSION_WITH_SYNC);
+                || responders.keySet().stream().map(state::getNodeRecord).allMatch(NodeRecord::supportsVersion3);
     }
 
     private AdmissionEvidence createEvidence() {

@@ -49,7 +49,7 @@ public record ClusterObservation(
     }
 
     /** Returns the filter that decides by the heartbeats whether a node may stop. */
-    public HolderFilter createStopFilter() {
+    public HolderFilter createStopFilter(LedgerState state) {
         return new HolderFilter() {
             @Override
             public boolean isCounted(int nodeId, int partition) {
@@ -59,17 +59,20 @@ public record ClusterObservation(
             @Override
             public boolean hasVerified(int nodeId, int partition, long epoch) {
                 NodeObservation node = getNode(nodeId);
-                return node.adoptedEpoch() >= epoch
+                boolean hasVerified = node.adoptedEpoch() >= epoch
                         && !node.contents().unverifiedPartitions().contains(partition);
+                return hasVerified || !state.supportsVerification();
             }
         };
     }
 
     /** Whether a live current member has yet to verify the partition so that a peer is safe to stop. */
-    public boolean isVerifying(ClusterMap map, int partition) {
+    public boolean isVerifying(LedgerState state, int partition) {
+        ClusterMap map = state.map();
         return map.getAssignment(partition).current().listNodeIds().stream()
                 .anyMatch(id -> map.getNode(id).isLive()
-                        && getNode(id).contents().unverifiedPartitions().contains(partition));
+                        && getNode(id).contents().unverifiedPartitions().contains(partition)
+                        && state.supportsVerification());
     }
 
     /** Returns the evidence for P4: the epoch that each node's present incarnation has reported. */

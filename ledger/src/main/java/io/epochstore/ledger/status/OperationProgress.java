@@ -127,7 +127,7 @@ public final class OperationProgress {
 
     private List<Blocker> listVerificationWaits() {
         List<Integer> partitions = pendingPartitions.stream()
-                .filter(partition -> observation.isVerifying(map, partition))
+                .filter(partition -> observation.isVerifying(state, partition))
                 .toList();
         String message = "peers read and verify their copies of %d partitions".formatted(partitions.size());
         return partitions.isEmpty()
@@ -204,7 +204,7 @@ public final class OperationProgress {
 
     private boolean permitsStop(int partition) {
         return nodeIds.stream()
-                .allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation.createStopFilter()));
+                .allMatch(id -> SafetyCheck.permitsStop(map, partition, id, observation.createStopFilter(state)));
     }
 
     private boolean awaitsDeclaredLoss(int partition) {

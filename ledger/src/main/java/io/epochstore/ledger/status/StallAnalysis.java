@@ -97,7 +97,7 @@ final class StallAnalysis {
         if (isPaused
                 && partitions.stream()
                         .anyMatch(partition ->
-                                type != OperationType.MAINTENANCE || observation.isVerifying(map, partition))) {
+                                type != OperationType.MAINTENANCE || observation.isVerifying(state, partition))) {
             String message = "repair_node_rate or repair_cluster_rate is 0";
             blockers.add(Blocker.create(Blocker.Code.REPAIR_PAUSED, message, List.of(), List.of()));
         }
