@@ -55,14 +55,15 @@ final class LedgerRecovery {
             if (!Files.isDirectory(source)) {
                 LedgerState backup = StateFile.readState(source);
                 NodeSurvey survey = surveyNodes(backup, extraNodes);
-                return writeLedger(target, createState(backup, survey, absentNodeNames), survey, null);
+                return writeLedger(target, createState(backup, survey, absentNodeNames), survey, absentNodeNames, null);
             }
             try (MemberDirectory survivor = MemberDirectory.open(source);
                     OfflineLog log = new OfflineLog(survivor, readIdentity(survivor, source), client)) {
                 LogTail tail = log.getTail();
                 NodeSurvey survey = surveyNodes(tail.replayLog(Long.MAX_VALUE), extraNodes);
                 LedgerState survivorState = selectState(tail, survey.findNewestMap());
-                return writeLedger(target, createState(survivorState, survey, absentNodeNames), survey, log);
+                return writeLedger(
+                        target, createState(survivorState, survey, absentNodeNames), survey, absentNodeNames, log);
             }
         }
     }
@@ -133,11 +134,18 @@ final class LedgerRecovery {
     }
 
     private long writeLedger(
-            MemberDirectory target, LedgerState state, NodeSurvey survey, @Nullable OfflineLog survivorLog)
+            MemberDirectory target,
+            LedgerState state,
+            NodeSurvey survey,
+            Set<String> absentNodeNames,
+            @Nullable OfflineLog survivorLog)
             throws IOException {
         ClusterMap map = state.map();
         EntryId firstEntry = OfflineLog.createFirstEntry(state.getEpoch(), survey.getHighestMark());
-        new RecoveryFence(client, survey).raiseMarks(firstEntry);
+        boolean mayMissNode = new RecoveryEvidence(map, survey, absentNodeNames)
+                .listMissedNodeNames()
+                .isEmpty();
+        int markedNodeCount = new RecoveryFence(client, survey, mayMissNode).raiseMarks(firstEntry);
         OfflineLog.createLog(target, state, firstEntry);
         if (survivorLog != null) {
             survivorLog.copyHistoryTo(target);
@@ -147,7 +155,7 @@ final class LedgerRecovery {
                     "the source lacks history entries before epoch={}",
                     state.recentHistory().getFirst().epoch());
         }
-        target.writeMarkedNodeCount(survey.listResponders().size());
+        target.writeMarkedNodeCount(markedNodeCount);
         Voter voter = Voter.createUnique(config.address());
         // The identity goes last: without it, an interrupted recovery leaves a directory that no member starts on.
         target.writeIdentity(

@@ -25,10 +25,7 @@ import java.util.stream.Stream;
 record RecoveryEvidence(ClusterMap map, NodeSurvey survey, Set<String> absentNodeNames) {
     /** Throws an {@link IOException} that names the missing evidence, if a saved blob could read as "not found". */
     void checkCompleteness(List<UUID> retiredStoreIds) throws IOException {
-        List<String> silentNames = streamSilentNodes()
-                .map(NodeInfo::name)
-                .filter(name -> !absentNodeNames.contains(name))
-                .toList();
+        List<String> silentNames = listMissedNodeNames();
         if (silentNames.size() >= ReplicaSet.WRITE_QUORUM) {
             throw new IOException(
                     "the storage nodes %s do not answer, and may hold blobs under a newer placement; start them, pass their new addresses as --node NAME=HOST:PORT, or name them as absent"
@@ -44,6 +41,14 @@ record RecoveryEvidence(ClusterMap map, NodeSurvey survey, Set<String> absentNod
                     "the storage nodes %s hold blobs under a placement that is newer than the map of epoch=%d; use a newer source, or pass a node with a newer map as --node HOST:PORT"
                             .formatted(unlistedHolders, map.epoch()));
         }
+    }
+
+    /** Returns the silent nodes that are not named as absent. */
+    List<String> listMissedNodeNames() {
+        return streamSilentNodes()
+                .map(NodeInfo::name)
+                .filter(name -> !absentNodeNames.contains(name))
+                .toList();
     }
 
     /** An absent node counts if it is {@code UP} in the map, which may then be older than its last write. */

@@ -145,6 +145,29 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void toleratesOneNodeThatCannotStoreTheMark() throws IOException {
+        startNodes();
+        getNode("node-1").hasFailedDisk = true;
+
+        assertThat(recoverLedger(cluster.getState()).map().assignments())
+                .isEqualTo(cluster.getMap().assignments());
+        assertThat(nodesByHost.values()).allMatch(node -> node.hasFailedDisk || node.mark.getRecoveredEpoch() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesIfASecondNodeWouldLackTheMark(boolean isSilent) {
+        startNodes();
+        getNode("node-1").hasFailedDisk = true;
+        getNode("node-2").hasFailedDisk = true;
+        if (isSilent) {
+            stopNode("node-2");
+        }
+
+        assertThatThrownBy(() -> recoverLedger(cluster.getState())).hasMessageContaining("stop that node");
+    }
+
+    @Test
     void identifiesMovedNodesByTheirStoreIds() throws IOException {
         startNodes();
         nodesByHost.put("moved-1", stopNode("node-1"));
@@ -288,6 +311,7 @@ class RecoveryEvidenceTest {
         volatile ClusterMap map;
         volatile boolean isRegistered = true;
         volatile boolean hasEpochLease;
+        volatile boolean hasFailedDisk;
         volatile HighWaterMark mark = HighWaterMark.NONE;
 
         /** Arrives after the first read of the mark. */
@@ -301,6 +325,9 @@ class RecoveryEvidenceTest {
         Response answerRequest(Request request) {
             if (request instanceof Request.RaiseMark raise) {
                 HighWaterMark raisedMark = mark.merge(raise.mark());
+                if (hasFailedDisk && !raisedMark.equals(mark)) {
+                    return new Response.Failure(ErrorCode.UNAVAILABLE, "result=DISK_ERROR");
+                }
                 mark = raisedMark.merge(concurrentMark);
                 return new Response.Mark(storeId, raisedMark, map.epoch());
             }
