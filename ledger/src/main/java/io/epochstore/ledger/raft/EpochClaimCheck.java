@@ -25,7 +25,7 @@ final class EpochClaimCheck {
     private volatile long dismissalEndNanos = System.nanoTime();
 
     /** The highest epoch with which a node has answered since the present claims arose. It outlasts that node's silence. */
-    private long confirmedEpoch;
+    private volatile long confirmedEpoch;
 
     EpochClaimCheck(RatisReplica replica, WitnessClient witnesses) {
         this.replica = replica;
@@ -65,11 +65,18 @@ final class EpochClaimCheck {
         }
     }
 
-    /** Asks the nodes about each claim while this member leads. Never returns. */
+    /**
+     * Asks the nodes about each claim while this member leads. A follower whose epoch has not advanced asks too, until a node
+     * confirms the claim, since it may lead once that node is silent. Never returns.
+     */
     void verifyClaims() throws InterruptedException {
+        long previousEpoch = 0;
         while (true) {
+            long epoch = replica.getApplied().state().getEpoch();
+            boolean isIdleFollower = epoch > 0 && epoch == previousEpoch && replica.findLeader() != null;
+            previousEpoch = epoch;
             try {
-                if (replica.isLeader() && hasClaim()) {
+                if (replica.isLeader() ? hasClaim() : isIdleFollower && hasClaim() && confirmedEpoch <= epoch) {
                     var answers =
                             witnesses.readMarks(replica.getTail().summarizeLog().witnesses());
                     // The log may have grown while the nodes answered.

@@ -2,9 +2,11 @@ package io.epochstore.ledger.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.ledger.raft.ratis.RatisTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -41,11 +43,19 @@ class FalseEpochTest {
             int leader = ledger.findLeader(1);
             node.setAnsweredEpochOffset(5);
             node.setReportedEpochOffset(5);
-            assertStopped(ledger, leader);
+            assertStopped(ledger, 1, 2, 3);
+            for (int member : List.of(1, 2, 3)) {
+                TestLedger.waitUntil(
+                        () -> assertThat(getConfirmedEpoch(ledger, member)).isPositive());
+            }
 
             node.setReachable(false);
 
-            assertStopped(ledger, leader);
+            assertStopped(ledger, 1, 2, 3);
+            ledger.stopMembers(leader);
+            assertStopped(
+                    ledger,
+                    IntStream.of(1, 2, 3).filter(member -> member != leader).toArray());
         }
     }
 
@@ -53,20 +63,28 @@ class FalseEpochTest {
     void staysStoppedByAnyEpochThatTwoNodesConfirm() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             List<StubNode> nodes = ledger.startNodes(5).subList(0, 2);
-            int leader = ledger.findLeader(1);
 
             nodes.forEach(node -> node.setAnsweredEpochOffset(IMPLAUSIBLE_OFFSET));
             nodes.forEach(node -> node.setReportedEpochOffset(IMPLAUSIBLE_OFFSET));
 
-            assertStopped(ledger, leader);
+            assertStopped(ledger, 1, 2, 3);
         }
     }
 
-    /** The change is retried for 3 s, which is time for several verifications. */
-    private static void assertStopped(TestLedger ledger, int leader) {
-        ledger.waitForObstacle(leader, "a storage node holds epoch=");
-        assertThat(ledger.sendRequest(leader, "PATCH", "/v1/settings", "{'scrub_rate': '1B'}")
+    /** Any of {@code members} may lead. The change is retried for 3 s, which is time for several verifications. */
+    private static void assertStopped(TestLedger ledger, int... members) {
+        TestLedger.waitUntil(() -> assertThat(
+                        IntStream.of(members).mapToObj(member -> ledger.sendRequest(member, "GET", "/readyz", "")))
+                .anySatisfy(reply -> assertThat(
+                                reply.requireStatus(503).get("message").asString())
+                        .contains("a storage node holds epoch=")));
+        assertThat(ledger.sendRequest(members[0], "PATCH", "/v1/settings", "{'scrub_rate': '1B'}")
                         .status())
                 .isEqualTo(503);
+    }
+
+    private static long getConfirmedEpoch(TestLedger ledger, int member) throws ReflectiveOperationException {
+        Object claimCheck = RatisTypes.readField(MemberDivergenceTest.getMember(ledger, member), "epochClaims");
+        return (Long) RatisTypes.readField(claimCheck, "confirmedEpoch");
     }
 }
