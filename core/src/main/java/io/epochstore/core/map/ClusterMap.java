@@ -142,7 +142,7 @@ public record ClusterMap(
 
     /** Whether {@code node} is safe to stop only once its peers have verified their copies (P8). */
     public boolean awaitsVerification(NodeInfo node) {
-        return node.state() == NodeState.ENTERING_MAINTENANCE && isVerificationEnabled();
+        return node.state().isMaintenance() && isVerificationEnabled();
     }
 
     /**

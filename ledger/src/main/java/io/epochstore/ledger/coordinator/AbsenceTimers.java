@@ -2,6 +2,7 @@ package io.epochstore.ledger.coordinator;
 
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.Response.NodeAbsence;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.state.LedgerState;
@@ -69,7 +70,8 @@ final class AbsenceTimers {
                 NodeTimers timers = oldTimers.getOrDefault(node.id(), new NodeTimers());
                 timers.down.recordCondition(awaitsRepair, epoch, nowNanos);
                 // Verification can take longer than the maintenance may, and the node runs meanwhile.
-                boolean isWaiting = state.map().awaitsVerification(node)
+                boolean isWaiting = node.state() == NodeState.ENTERING_MAINTENANCE
+                        && state.map().awaitsVerification(node)
                         && node.health() == NodeHealth.UP
                         && state.supportsVerification();
                 timers.maintenance.recordCondition(node.state().isMaintenance() && !isWaiting, epoch, nowNanos);

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Reads and verifies this node's copies of each partition that it shares with a node that enters maintenance, or that a drained
+ * Reads and verifies this node's copies of each partition that it shares with a node in maintenance, or that a drained
  * node holds while it lacks a third copy (P8). A copy that fails is known as damaged from then on, which keeps this node from counting
  * until it is repaired.
  */

@@ -76,15 +76,57 @@ class MaintenanceVerificationTest {
 
             holders.get(2).stop(StorageMachine.StopKind.KILL);
             environment.scheduler.runFor(Duration.ofSeconds(6));
-            for (int count = 0; count < 600 && !isSafeToStop(simulation, drainedName); count++) {
-                environment.scheduler.runFor(Duration.ofMillis(200));
-            }
+            waitUntilSafeToStop(simulation, drainedName);
 
-            assertThat(isSafeToStop(simulation, drainedName)).isTrue();
             assertThat(holders.get(1).getDirectory().hasIntactCopy(digest)).isTrue();
         });
 
         assertThat(result.violation()).isNull();
+    }
+
+    @Test
+    void peerThatReturnsDuringAMaintenanceCountsOnlyOnceItHasVerified() {
+        Settings settings = Settings.DEFAULTS.withValue("scrub_rate", "0").withValue("repair_delay", "5s");
+        RunResult result = RunResult.runScript(1, null, environment -> {
+            Simulation simulation = new Simulation(environment, new ClusterShape(4, 0, 4, 3, 1, settings));
+            Cluster cluster = simulation.cluster;
+            Digest digest = saveBlobs(simulation).getFirst();
+            List<StorageMachine> holders = cluster.listIntactHolders(digest);
+            String name = holders.get(0).getName();
+            StorageMachine returningPeer = holders.get(1);
+            StorageMachine substitute = cluster.listMachines().stream()
+                    .filter(machine -> !holders.contains(machine))
+                    .findFirst()
+                    .orElseThrow();
+            // After a checkpoint, a start replays no record, and so does not find the damage.
+            environment.scheduler.runFor(Duration.ofMinutes(1));
+            returningPeer.stop(StorageMachine.StopKind.KILL);
+            environment.scheduler.runFor(Duration.ofMinutes(1));
+            simulation.operator.submitOperation(
+                    cluster.log.findLeader(), OperationType.MAINTENANCE, List.of(name), _ -> {});
+            simulation.waitUntil(
+                    "the node is in maintenance",
+                    TIMEOUT,
+                    () -> cluster.getMap().findNode(name).state() == NodeState.MAINTENANCE);
+            substitute.stop(StorageMachine.StopKind.KILL);
+            environment.scheduler.runFor(Duration.ofSeconds(10));
+            assertThat(isSafeToStop(simulation, name)).isFalse();
+
+            returningPeer.getDirectory().corruptCopy(digest);
+            returningPeer.start();
+            waitUntilSafeToStop(simulation, name);
+
+            assertThat(returningPeer.getDirectory().hasIntactCopy(digest)).isTrue();
+        });
+
+        assertThat(result.violation()).isNull();
+    }
+
+    private static void waitUntilSafeToStop(Simulation simulation, String name) {
+        for (int count = 0; count < 600 && !isSafeToStop(simulation, name); count++) {
+            simulation.environment.scheduler.runFor(Duration.ofMillis(200));
+        }
+        assertThat(isSafeToStop(simulation, name)).isTrue();
     }
 
     private static boolean isSafeToStop(Simulation simulation, String name) {
