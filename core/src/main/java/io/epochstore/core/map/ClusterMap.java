@@ -151,7 +151,7 @@ public record ClusterMap(
      */
     public boolean needsIntactCopies(NodeInfo node) {
         return (node.state() == NodeState.DRAINING || node.state() == NodeState.DRAINED)
-                && !node.isGone()
+                && !node.isLossDeclared()
                 && isVerificationEnabled();
     }
 

@@ -96,14 +96,16 @@ public final class SafetyCheck {
     /** Whether the blobs of a drained former holder have 2 intact copies elsewhere, although one unverified copy may be corrupt. */
     private static boolean hasIntactCopies(ClusterMap map, int partition, NodeInfo node, HolderFilter filter) {
         Assignment assignment = map.getAssignment(partition);
-        if (!map.needsIntactCopies(node)
-                || node.isLossDeclared()
-                || !assignment.formerHolderIds().contains(node.id())) {
+        if (!map.needsIntactCopies(node) || !assignment.formerHolderIds().contains(node.id())) {
             return true;
         }
         IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
         if (!map.isVerifiedForFormerHolder(assignment)) {
-            return CopyRule.countCopiesOfSettledBlobs(map, assignment, isCounted) > MIN_LIVE_COPIES;
+            // A damaged or lagging third copy must not block the removal of a failed node. Its heartbeat must be of
+            // this epoch.
+            IntPredicate isPresent = isCounted.or(
+                    id -> node.isGone() && map.getNode(id).isLive() && filter.hasVerified(id, partition, map.epoch()));
+            return CopyRule.countCopiesOfSettledBlobs(map, assignment, isPresent) > MIN_LIVE_COPIES;
         }
         // The map does not record since when the verification is needed, so only a heartbeat of this epoch is evidence.
         IntPredicate isVerified = isCounted.and(id -> filter.hasVerified(id, partition, map.epoch()));
@@ -126,7 +128,8 @@ public final class SafetyCheck {
 
     /** Whether the partition permits the node to become {@code RETIRED}. A node that has not failed must release it first (P10). */
     public static boolean permitsRetire(LedgerState state, int partition, int nodeId, HolderFilter filter) {
-        return permitsRetire(state, partition, nodeId, filter, CopyCounting.BY_SET);
+        return permitsRetire(state, partition, nodeId, filter, CopyCounting.BY_SET)
+                && hasIntactCopies(state.map(), partition, state.map().getNode(nodeId), filter);
     }
 
     private static boolean permitsRetire(

@@ -118,7 +118,7 @@ public final class OperationProgress {
                 .filter(partition -> releasingNodes.isFormerHolderOf(map.getAssignment(partition)))
                 .toList();
         if (partitions.isEmpty()) {
-            return List.of();
+            return listVerificationWaits();
         }
         String message = "%d partitions are released once all 3 members have read and verified each blob"
                 .formatted(partitions.size());
@@ -196,7 +196,8 @@ public final class OperationProgress {
             case DRAIN -> filter.isAssignedTo(state, partition) || !permitsStop(partition);
             case RETIRE ->
                 !nodeIds.stream()
-                        .allMatch(id -> SafetyCheck.permitsRetire(state, partition, id, observation::isSoundHolder));
+                        .allMatch(id ->
+                                SafetyCheck.permitsRetire(state, partition, id, observation.createStopFilter(state)));
             case MAINTENANCE -> !permitsStop(partition);
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
         };

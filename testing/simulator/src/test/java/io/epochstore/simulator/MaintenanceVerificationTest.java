@@ -55,8 +55,9 @@ class MaintenanceVerificationTest {
         assertThat(result.violation()).isNull();
     }
 
-    @Test
-    void drainedNodeIsSafeToStopWithTwoLiveCopiesOnlyOnceTheyAreVerified() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedNodeIsSafeToStopWithTwoLiveCopiesOnlyOnceTheyAreVerified(boolean isRetired) {
         Settings settings = Settings.DEFAULTS.withValue("scrub_rate", "0").withValue("repair_node_rate", "128KiB");
         RunResult result = RunResult.runScript(1, null, environment -> {
             Simulation simulation = new Simulation(environment, new ClusterShape(4, 0, 4, 3, 1, settings));
@@ -74,9 +75,17 @@ class MaintenanceVerificationTest {
             holders.get(1).getDirectory().corruptCopy(digest);
             assertThat(isSafeToStop(simulation, drainedName)).isTrue();
 
+            if (isRetired) {
+                holders.get(0).stop(StorageMachine.StopKind.KILL);
+                environment.scheduler.runFor(Duration.ofSeconds(6));
+            }
             holders.get(2).stop(StorageMachine.StopKind.KILL);
             environment.scheduler.runFor(Duration.ofSeconds(6));
-            waitUntilSafeToStop(simulation, drainedName);
+            if (isRetired) {
+                retireStoppedNode(simulation, holders.get(0));
+            } else {
+                waitUntilSafeToStop(simulation, drainedName);
+            }
 
             assertThat(holders.get(1).getDirectory().hasIntactCopy(digest)).isTrue();
         });
@@ -120,6 +129,13 @@ class MaintenanceVerificationTest {
         });
 
         assertThat(result.violation()).isNull();
+    }
+
+    private static void retireStoppedNode(Simulation simulation, StorageMachine machine) {
+        Cluster cluster = simulation.cluster;
+        simulation.operator.submitOperation(
+                cluster.log.findLeader(), OperationType.RETIRE, List.of(machine.getName()), _ -> {});
+        simulation.waitUntil("the node is retired", TIMEOUT, () -> cluster.isRetired(machine));
     }
 
     private static void waitUntilSafeToStop(Simulation simulation, String name) {
