@@ -9,6 +9,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.ratis.RatisReplica;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine;
 import io.epochstore.ledger.raft.ratis.RatisStateMachine.AppliedState;
 import io.epochstore.ledger.state.Command;
@@ -105,8 +106,12 @@ class MemberDivergenceTest {
                             map.lostDigests()));
 
             Command change = new Command.ChangeSettings(0, new TreeMap<>(Map.of("scrub_rate", "1B")), "alice", "");
+            // A diverged leader that is reelected delivers no entry of its new term, so its LedgerLog refuses commands.
             waitUntil(() -> {
-                getMember(ledger, leader).getLog().submitCommand(change, _ -> {});
+                for (int member = 1; member <= 3; member++) {
+                    var replica = (RatisReplica) readField(getMember(ledger, member), "replica");
+                    var _ = replica.proposeCommand(change, null, () -> null);
+                }
                 assertThat(readSettings(ledger, diverged % 3 + 1)).contains("1B");
             });
 
