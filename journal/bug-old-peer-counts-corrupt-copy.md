@@ -6,7 +6,7 @@ This is what the fix of [safe-to-stop-with-one-corrupt-copy](bug-safe-to-stop-wi
 
 **Cause.** The verification depended on the cluster version. It does not have to: the state machine never sees its result, and a heartbeat has the version of its connection.
 
-**Fix.** Upgraded nodes verify at any cluster version, and the leader waits for them once no node that is neither `FAILED` nor retired runs 0.2.0 (`LedgerState.supportsVerification`).
+**Fix.** Upgraded nodes verify at any cluster version, and the leader waits for them once no node that is `UP` runs 0.2.0 (`LedgerState.supportsVerification`).
 
 **What stays open.** A node of 0.2.0 does not verify for a peer's maintenance, and a leader of 0.2.0 does not wait. Refusing instead would stop every rolling upgrade. Waiting for the
 upgraded peers alone was rejected: it proves nothing while the other peer may be the corrupt one, and would make an upgrade of terabytes take hours, before `maintenance_verification` can be set.

@@ -85,7 +85,7 @@ public record LedgerState(
     public boolean supportsVerification() {
         return map.hasVersion3Rules()
                 || map.nodes().stream()
-                        .filter(node -> !node.isGone())
+                        .filter(node -> !node.isGone() && node.health() == NodeHealth.UP)
                         .allMatch(node -> getNodeRecord(node.id()).supportsVersion3());
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -39,14 +40,30 @@ class UncommittedVerificationTest {
 
     @Test
     void doesNotDelayARollingUpgrade() {
-        NodeInfo node = fixture.getNode("node-1");
-        var version = new ProcessVersion("0.2.0", 1, 2);
-        fixture.registerNode(new LedgerRequest.Register(
-                LedgerFixture.CLUSTER_ID, node.profile(), node.storeId(), fixture.createId(), 0, version, List.of()));
-        fixture.runUntilIdle();
+        registerWithPreviousRelease("node-1");
 
         fixture.runOperation(OperationType.MAINTENANCE, "node-1");
 
         assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
+    }
+
+    @Test
+    void waitsAlthoughAStoppedSpareLastRanThePreviousRelease() {
+        fixture.registerNodes(1, 1);
+        registerWithPreviousRelease("node-4");
+        fixture.setHealth(NodeHealth.DOWN, "node-4");
+
+        fixture.submitOperation(OperationType.MAINTENANCE, "node-1");
+        fixture.runUntilIdle();
+
+        assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.ENTERING_MAINTENANCE);
+    }
+
+    private void registerWithPreviousRelease(String name) {
+        NodeInfo node = fixture.getNode(name);
+        var version = new ProcessVersion("0.2.0", 1, 2);
+        fixture.registerNode(new LedgerRequest.Register(
+                LedgerFixture.CLUSTER_ID, node.profile(), node.storeId(), fixture.createId(), 0, version, List.of()));
+        fixture.runUntilIdle();
     }
 }
