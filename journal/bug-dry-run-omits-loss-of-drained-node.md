@@ -7,3 +7,5 @@
 - **Fix.** The count also examines every set of the partitions of which a named node is a former holder.
 - **Cost.** The operation stores the count, so the fix needs `upgrade commit 3`. Until then, `NO_COVER` in `status` has the number of partitions that wait for the node.
 - **Test.** `LossDeclarationTest.declarationCountsThePartitionsThatWaitForADrainedNode`, and `bin/reproduce dry-run-omits-loss-of-drained-node`.
+
+Until version 3 is committed the bug remains, so this is expected to fail: `bin/reproduce dry-run-omits-loss-of-drained-node-at-version-2`.

@@ -7,3 +7,5 @@
   quorums of the sets before and after it, as for a node that fails. Version 2 keeps its rule, since members of 0.2.0 must compute the same sets.
 - **Cost.** `k` can be lower while the spare is down, as after its retire.
 - **Test.** `WitnessSetTest.omitsADownNodeThatIsPendingOrDrainedFromVersion3`. `bin/reproduce stopped-spare-blocks-bare-majority` shows it on real processes.
+
+Until version 3 is committed the bug remains, so this is expected to fail: `bin/reproduce stopped-spare-blocks-bare-majority-at-version-2`.
