@@ -48,6 +48,9 @@ public final class AdminApi implements AutoCloseable {
     /** How long a read waits for a majority before it answers with stale state. Covers an election. */
     private static final Duration FRESHNESS_TIMEOUT = Duration.ofMillis(1500);
 
+    /** How long the cluster's status waits for the nodes' first reports before it is stale. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
     private final AdminContext context;
     private final ChangeExecutor changes;
     private final AccessPolicy readPolicy;
@@ -68,7 +71,10 @@ public final class AdminApi implements AutoCloseable {
         changePolicy = AccessPolicy.requireRole(authorizer, Role.ADMIN);
 
         Queries queries = new Queries(context);
-        addQuery(AdminRoute.CLUSTER, queries::describeCluster);
+        addRead(AdminRoute.CLUSTER, (exchange, freshness) -> {
+            boolean isStale = freshness.stale() || !context.awaitReports(REPORT_TIMEOUT);
+            sendDocument(exchange, queries.describeCluster(exchange), new Freshness(isStale));
+        });
         addQuery(AdminRoute.NODES, queries::listNodes);
         addQuery(AdminRoute.DIAGNOSTICS, queries::describeDiagnostics);
         addRead(
@@ -126,13 +132,15 @@ public final class AdminApi implements AutoCloseable {
     }
 
     private <T extends Record> void addQuery(AdminRoute<T> route, Query<T> query) {
-        addRead(route, (exchange, freshness) -> {
-            T value = query.createResponse(exchange);
-            responder.sendContent(
-                    exchange,
-                    HttpHeaderValues.APPLICATION_JSON,
-                    () -> Json.MAPPER.writeValueAsBytes(AdminJson.createDocument(value, freshness)));
-        });
+        addRead(route, (exchange, freshness) -> sendDocument(exchange, query.createResponse(exchange), freshness));
+    }
+
+    private void sendDocument(HttpExchange exchange, Record value, Freshness freshness)
+            throws IOException, InterruptedException {
+        responder.sendContent(
+                exchange,
+                HttpHeaderValues.APPLICATION_JSON,
+                () -> Json.MAPPER.writeValueAsBytes(AdminJson.createDocument(value, freshness)));
     }
 
     private void addRead(AdminRoute<?> route, ReadHandler handler) {

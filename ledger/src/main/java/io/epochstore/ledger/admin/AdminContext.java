@@ -25,6 +25,8 @@ public record AdminContext(
     /** The coordinator always answers, unless its loop has stopped. */
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(50);
+
     /** Starts {@code call} on the coordinator's loop, and waits for the value that it passes to its callback. */
     <T> T askCoordinator(BiConsumer<LedgerAdmin, Consumer<T>> call) throws IOException {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -34,6 +36,19 @@ public record AdminContext(
 
     LedgerState readState() throws IOException {
         return askCoordinator((ledger, callback) -> callback.accept(ledger.getState()));
+    }
+
+    /** Returns false if {@link LedgerAdmin#hasPendingReports} still holds after {@code timeout}. */
+    boolean awaitReports(Duration timeout) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            boolean hasExpired = System.nanoTime() - startNanos >= timeout.toNanos();
+            boolean isPending = askCoordinator((ledger, callback) -> callback.accept(ledger.hasPendingReports()));
+            if (!isPending || hasExpired) {
+                return !isPending;
+            }
+            Thread.sleep(REPORT_POLL_INTERVAL);
+        }
     }
 
     /** See {@link LedgerAdmin#recordChangeResult}. */

@@ -218,6 +218,11 @@ final class AdminService implements LedgerAdmin {
     }
 
     @Override
+    public boolean hasPendingReports() {
+        return heartbeats.hasPendingReports();
+    }
+
+    @Override
     public void describeDiagnostics(Consumer<Diagnostics> callback) {
         loop.offload(getDiagnosticsSnapshot()::describeDiagnostics, callback);
     }

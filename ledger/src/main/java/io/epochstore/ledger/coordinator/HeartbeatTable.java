@@ -123,6 +123,11 @@ final class HeartbeatTable {
         return Objects.requireNonNullElseGet(trackers.get(nodeId), NodeTracker::new);
     }
 
+    boolean hasPendingReports() {
+        return trackedMap.nodes().stream()
+                .anyMatch(node -> node.isLive() && observeNode(node.id()).isFirstReportPending());
+    }
+
     int getNodeCount() {
         return trackers.size();
     }

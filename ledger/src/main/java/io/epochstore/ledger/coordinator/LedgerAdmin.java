@@ -51,6 +51,9 @@ public interface LedgerAdmin {
 
     void describeCluster(Consumer<ClusterStatus> callback);
 
+    /** Whether {@link #describeCluster} lacks a live node's first heartbeat or usage, as after this member's restart. */
+    boolean hasPendingReports();
+
     void describeDiagnostics(Consumer<Diagnostics> callback);
 
     void listNodes(Consumer<List<NodeStatus>> callback);

@@ -68,6 +68,15 @@ public record NodeObservation(
         return heartbeatAgeNanos >= OVERDUE_NANOS;
     }
 
+    /** Whether its first heartbeat, or the first partition usage of a node that has blobs, is expected shortly. */
+    public boolean isFirstReportPending() {
+        return lastHeartbeat == null
+                ? heartbeatAgeNanos < 2 * OVERDUE_NANOS
+                : isResponsive
+                        && getStatistics().blobCount() > 0
+                        && contents.latestUsage().equals(UsageReport.NONE);
+    }
+
     /** Whether it is responsive, and its RPC port is not known to be blocked. */
     public boolean isServing() {
         return isResponsive && reachability.isReachable();

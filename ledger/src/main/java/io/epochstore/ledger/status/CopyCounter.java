@@ -64,7 +64,8 @@ final class CopyCounter {
         map.nodes().forEach(node -> {
             NodeObservation observed = observation.getNode(node.id());
             boolean hasStopped = observed.isSilent() && (suspectIds.contains(node.id()) || observed.hasDiskFault());
-            boolean isOutdated = observed.heartbeatAgeNanos() >= MAX_HEARTBEAT_AGE_NANOS;
+            boolean isOutdated =
+                    observed.lastHeartbeat() == null || observed.heartbeatAgeNanos() >= MAX_HEARTBEAT_AGE_NANOS;
             if (node.isLive() && observed.reachability().isReachable() && !hasStopped && !isOutdated) {
                 nodes.put(node.id(), new ServingNode(node, observed));
             }

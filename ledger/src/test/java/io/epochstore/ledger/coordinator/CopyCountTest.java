@@ -6,7 +6,10 @@ import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
+import io.epochstore.ledger.status.MemberFacts;
+import io.epochstore.ledger.status.StatusReport;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +111,33 @@ class CopyCountTest {
         fixture.nodes.values().forEach(peer -> peer.reachesLedger = true);
         fixture.runSeconds(10);
         assertThat(listBlobCounts()).containsExactly(0L, 0L, 640L, 1280L);
+    }
+
+    @Test
+    void restartedMemberCountsNoCopyWithoutAHeartbeat() {
+        HeartbeatTable table = new HeartbeatTable(fixture.loop);
+        table.adoptMap(fixture.getState().map());
+        assertThat(table.hasPendingReports()).isTrue();
+
+        fixture.runSeconds(2);
+
+        assertThat(table.hasPendingReports()).isFalse();
+        ClusterStatus cluster = new StatusReport(fixture.getState(), table.observeCluster(), Map.of())
+                .describeCluster(new MemberFacts(fixture.getStatus(), 0, 0));
+        assertThat(cluster.minLiveCopies()).isZero();
+    }
+
+    @Test
+    void usageOfANodeWithBlobsIsPendingUntilItArrives() {
+        node.blobCount = 1280;
+        fixture.restartNode("node-1");
+        node.heartbeatCount = 1; // The member misses the heartbeat that has the usage.
+        fixture.runSeconds(1);
+        assertThat(fixture.coordinator.getAdmin().hasPendingReports()).isTrue();
+
+        fixture.runSeconds(3);
+
+        assertThat(fixture.coordinator.getAdmin().hasPendingReports()).isFalse();
     }
 
     @Test

@@ -10,7 +10,9 @@ import io.epochstore.core.message.Response.HeartbeatAck;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class HeartbeatSender {
     private final MapWatcher mapWatcher;
     private final MajorityCheck majorityCheck;
     private final Source source;
+    private final Set<Endpoint> membersWithUsage = new HashSet<>();
 
     private EventLoop.@Nullable Timer timer;
     private boolean isEarlySendRequested;
@@ -104,13 +107,10 @@ public final class HeartbeatSender {
             return;
         }
         for (Endpoint member : directory.listMembers()) {
-            context.transport()
-                    .sendRequest(
-                            member,
-                            Lane.INTERACTIVE,
-                            heartbeat,
-                            TIMEOUT_NANOS,
-                            response -> handleResponse(member, heartbeat.epoch(), response));
+            context.transport().sendRequest(member, Lane.INTERACTIVE, heartbeat, TIMEOUT_NANOS, response -> {
+                trackUsageDelivery(member, heartbeat, response);
+                handleResponse(member, heartbeat.epoch(), response);
+            });
         }
     }
 
@@ -124,6 +124,21 @@ public final class HeartbeatSender {
         lastUsageNanos = lastSendNanos;
         lastUsageBlobCount = blobCount;
         return context.store().listPartitionUsage();
+    }
+
+    /** Makes the usage due once a member answers that may have restarted, or has missed the last report. */
+    private void trackUsageDelivery(Endpoint member, Heartbeat heartbeat, Response response) {
+        boolean hasUsage = heartbeat.partitionUsage() != null;
+        if (!(response instanceof HeartbeatAck ack)) {
+            membersWithUsage.remove(member);
+        } else if (ack.epoch() < heartbeat.epoch()) {
+            // The member discards the heartbeat if it has not applied this incarnation's registration.
+            if (hasUsage) {
+                membersWithUsage.remove(member);
+            }
+        } else if (membersWithUsage.add(member) && !hasUsage) {
+            lastUsageNanos = lastSendNanos - UNCHANGED_USAGE_INTERVAL_NANOS;
+        }
     }
 
     private void handleResponse(Endpoint member, long sentEpoch, Response response) {
