@@ -23,8 +23,7 @@ So the client's handshakes alone take the 2 s, and no change of the server can m
 Independent model-run reviews found both less strict: the second no longer tests a burst of handshakes, which once exposed too strict a throttle. Both were undone.
 A longer timeout in the tools' client would relax the test likewise, and delay their failover from a paused member.
 
-**Fix.** The 2 s stood for one property of the server: an overload does not delay a burst of 200 handshakes. A test of its own now checks that without a deadline on anybody's CPU time.
-`TlsAcceptorTest.overloadedServerStartsABurstOfHandshakesWithoutWaiting` stops the throttle's clock, reports a permanent overload, and expects 200 handshakes to start. The old test saw the throttle only
-if its uploads happened to overload the gateway. `savesEveryUploadOfBurst` keeps its 200 simultaneous connections, its uploads and its assertions, with a client that has no connect timeout.
+A third attempt dropped the connect timeout, and added `TlsAcceptorTest.overloadedServerStartsABurstOfHandshakesWithoutWaiting`, which needs no deadline. Another such review found that a slow handshake thread
+would pass both, so only the new test was kept.
 
-**Cost.** No test requires any more that 200 handshakes end within 2 s beside the uploads. The server's own limit of 10 s for a handshake still applies.
+**Open.** The test is unchanged. One as strict would limit the time from each ClientHello to the server's answer to 2 s, on the same 200 connections.

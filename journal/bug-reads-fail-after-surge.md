@@ -32,5 +32,4 @@ whose first two holders are silent can fail without having asked the third.
 **Left.** Reads that start while the backlog drains, in the 5 s after this surge, can still time out, so [failures end after about 10 s](bug-reads-fail-briefly-after-surge.md). Responses that nodes have written to their sockets cannot be withdrawn.
 
 **Tests.** `SaturatedLinkTest`, and `bin/reproduce reads-fail-after-surge`, which needs 4 idle CPUs. Its margin is small: the last failures come 8 to 10 s after the surge, and it permits 10 s.
-In a later run on a busy machine it failed, with 1 failed read of 2,767 from 10 s on. That is the tail of the open bug, so the script is listed as a race: up to 9 failed reads and 9 failed writes are
-expected. More than that, as before the fix, is reported as a failure.
+In a later run on a busy machine it failed, with 1 failed read of 2,767 from 10 s on.

@@ -9,4 +9,4 @@
 
 **Attempts.** The variants of the client in the earlier entry all ended the failures after 10 s or later. Nothing was tried on the nodes' side.
 
-**Test.** It is expected to fail: `bin/reproduce reads-fail-briefly-after-surge`. `bin/reproduce reads-fail-after-surge` fails too when the last failure comes later than 10 s.
+**Test.** It is expected to fail: `bin/reproduce reads-fail-briefly-after-surge`.

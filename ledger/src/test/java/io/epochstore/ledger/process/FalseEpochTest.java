@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which epochs beyond its log stop a ledger. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -36,15 +38,16 @@ class FalseEpochTest {
         }
     }
 
-    @Test
-    void staysStoppedByAPlausibleEpochThatOneNodeHasConfirmedBeforeItsSilence() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysStoppedByAPlausibleEpochThatOneNodeHasConfirmedBeforeItsSilence(boolean stopsLeader) throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             StubNode node = ledger.startNodes(3).getFirst();
             int leader = ledger.findLeader(1);
             node.setAnsweredEpochOffset(5);
             node.setReportedEpochOffset(5);
             assertStopped(ledger, 1, 2, 3);
-            for (int member : List.of(1, 2, 3)) {
+            for (int member : stopsLeader ? List.of(1, 2, 3) : List.<Integer>of()) {
                 TestLedger.waitUntil(
                         () -> assertThat(getConfirmedEpoch(ledger, member)).isPositive());
             }
@@ -52,10 +55,12 @@ class FalseEpochTest {
             node.setReachable(false);
 
             assertStopped(ledger, 1, 2, 3);
-            ledger.stopMembers(leader);
-            assertStopped(
-                    ledger,
-                    IntStream.of(1, 2, 3).filter(member -> member != leader).toArray());
+            if (stopsLeader) {
+                ledger.stopMembers(leader);
+                assertStopped(
+                        ledger,
+                        IntStream.of(1, 2, 3).filter(member -> member != leader).toArray());
+            }
         }
     }
 

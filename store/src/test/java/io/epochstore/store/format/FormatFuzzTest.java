@@ -99,6 +99,9 @@ final class FormatFuzzTest {
             }
             assertThat(Checkpoint.decode(decoded.encode(ProcessVersion.CURRENT.maxVersion())))
                     .isEqualTo(decoded);
+            if (input[1] == version && decoded.scrubSequence() == 0) {
+                assertThat(Checkpoint.decode(decoded.encode(version))).isEqualTo(decoded);
+            }
         });
     }
 

@@ -9,10 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.net.Socket;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,25 +75,18 @@ class GatewayOverloadTest {
                 .isEqualTo(content);
     }
 
-    /**
-     * The client has no connect timeout, which would measure its own handshakes. {@code TlsAcceptorTest} shows that an
-     * overloaded server delays none of them.
-     */
     @Test
     void savesEveryUploadOfBurst() throws Exception {
-        try (HttpClient client = HttpClient.newBuilder()
-                        .version(HttpClient.Version.HTTP_1_1)
-                        .sslContext(FIXTURE.getHttpClient().sslContext())
-                        .build();
-                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             byte[] suffix = createContent(BLOB_BYTES);
-            HttpRequest request = gateway.createRequest("/cas")
-                    .timeout(BURST_TIMEOUT)
-                    .POST(BodyPublishers.ofInputStream(() -> new SequenceInputStream(
-                            new ByteArrayInputStream(createContent(16)), new ByteArrayInputStream(suffix))))
-                    .build();
-            Callable<String> upload =
-                    () -> client.send(request, BodyHandlers.ofString()).body();
+            Callable<String> upload = () -> new String(
+                    gateway.sendRequest(gateway.createRequest("/cas")
+                                    .timeout(BURST_TIMEOUT)
+                                    .POST(BodyPublishers.ofInputStream(() -> new SequenceInputStream(
+                                            new ByteArrayInputStream(createContent(16)),
+                                            new ByteArrayInputStream(suffix)))))
+                            .body(),
+                    StandardCharsets.UTF_8);
             for (Future<String> response : executor.invokeAll(Collections.nCopies(200, upload))) {
                 assertThat(response.get()).contains("\"size\":" + (BLOB_BYTES + 16));
             }
