@@ -1,21 +1,30 @@
-# Content that a start could not read stays damaged until the next start
+# Content that a start could not read stayed damaged until the next start
 
-**Open.** Found by the simulator, as a violation of `TRUE_ADVICE`: `bin/simulate --trace --seed 10002712` at commit 37ddfd64.
+Found by the simulator, as a violation of `TRUE_ADVICE`: `bin/simulate --trace --seed 10002712` at commit 37ddfd64.
 
-**Symptom.** `status` keeps advising `declare-loss --digest` for a blob whose record is intact on a running node. The blob's partition does not settle.
+**Symptom.** `status` kept advising `declare-loss --digest` for a blob whose record was intact on a running node. The blob's partition did not settle.
 
 **Cause.** Node B starts while reads of its unsummarized segment fail. The scan misses the blob's record, but finds a claim record, so the index gets
-`Copy.createMissing`. That copy has no location, so every verification fails, also after the read errors have ended. Only a start scans the segment again.
+`Copy.createMissing`. That copy has no location, so every verification fails, also after the read errors have ended. Only a start scanned the segment again.
 No peer can repair it: the write of that claim was never acknowledged, and A's copy has expired with another namespace's claim.
+For the same reason, an unread blob without a claim record, and an unread claim record, stayed absent from a partition that was reported lost.
 
 **Wrong guess.** That the empty blob is a special case. A blob of 300 bytes behaves in the same way.
 
-**Workaround.** Restart the node. With a restart of B added at 45 s, the copy is `DURABLE` again and the seed passes. The advice and the runbook now name
-that step before the declaration, which would discard the copy. The seed still fails, since the simulated operator does not restart B.
+**Fix.** `SegmentRescanner` retries only the unread pages, with a backoff of up to 4 s, or ten times the duration of a pass on a slow device. Once one is readable, it scans the segment.
+`RecordRestorer` applies recovery's rules (releases, cutoffs, discards, replaced and torn records) to what the scan finds, and compares the content with its digest.
 
-**Proposed fix, not built.** When it verifies a missing copy, the store scans the segments with `hasUnreadPages` again, and appends the content that it finds as a repair.
-This needs a backoff, and must be ordered with discards and releases.
+- A missing copy gets the record's location. That needs no write, so it works on a full disk.
+- A claim that the index lacks is written again, with the content if there is no intact copy. At its old sequence, the peers' cursors would have passed it.
+- A discard waits for a new pass, and keeps a copy whose content that pass could read.
 
-**Rejected.** Letting `hasIntactCopy` ignore such a record would hide advice that discards recoverable data.
+**Rejected.**
 
-**Test.** The store's `ClaimTest.restartRecoversContentThatThePreviousStartCouldNotRead` covers the workaround. There is no reproduction on real processes.
+- Advising a restart before the declaration, which was the workaround: the advice to declare the loss was still wrong.
+- Rescanning at each verification of a missing copy: it reads up to 256 MiB for each retry of a permanently bad sector, and never finds a blob without a claim record.
+- Letting `hasIntactCopy` ignore such a record: it would hide advice that discards recoverable data.
+
+**Limit.** If a blob's only live claim is in an unread page and its content is in another file, the start finds that content unclaimed, and it may be reclaimed.
+The node reports the partition as lost, and the claim is restored once a peer has supplied the content.
+
+**Test.** The store's `RescanTest`. There is no reproduction on real processes.

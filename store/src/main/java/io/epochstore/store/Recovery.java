@@ -18,6 +18,7 @@ import io.epochstore.store.index.IndexBuilder;
 import io.epochstore.store.index.IndexBuilder.Condition;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,14 @@ final class Recovery {
      * The recovered state.
      *
      * @param unindexedFiles the large blobs that were released or replaced, and are still to be deleted
+     * @param unreadPages the indexes of the pages that could not be read, by segment ID
      */
-    record Result(BlobIndex index, SegmentTable segments, SpaceAccount space, List<Garbage> unindexedFiles) {}
+    record Result(
+            BlobIndex index,
+            SegmentTable segments,
+            SpaceAccount space,
+            List<Garbage> unindexedFiles,
+            Map<Integer, BitSet> unreadPages) {}
 
     private final Disk disk;
     private final RecordFormat format;
@@ -55,6 +63,7 @@ final class Recovery {
 
     private final Map<Copy, Condition> scanFailures = new HashMap<>();
     private final Set<Integer> unopenedSegmentIds = new HashSet<>();
+    private final Map<Integer, BitSet> unreadPages = new TreeMap<>();
 
     /** A record with a lower sequence was durable, and so may have been acknowledged. */
     private final long durableSequenceLimit;
@@ -115,7 +124,7 @@ final class Recovery {
             }
         }
         space.setFileSystemFreeBytes(disk.getFreeBytes());
-        return new Result(built.index(), segments, space, built.unindexedFiles());
+        return new Result(built.index(), segments, space, built.unindexedFiles(), unreadPages);
     }
 
     private void recoverSegment(Segment segment) throws IOException {
@@ -160,8 +169,11 @@ final class Recovery {
             scanFailures.put(copy, copy.sequence() < durableSequenceLimit ? Condition.DAMAGED : Condition.TORN);
         }
         if (!scan.isComplete()) {
-            LOG.warn("segment={} has unreadable pages, and is kept whole until a start can read them", segment.id);
+            LOG.warn(
+                    "segment={} has unreadable pages; they are retried, and it is kept whole until a start reads them",
+                    segment.id);
             segment.hasUnreadPages = true;
+            unreadPages.put(segment.id, scan.unreadablePages());
             hasUnreadTail = true;
             builder.reserveSequences(file.getSize() / RecordFormat.HEADER_BYTES);
         } else if (scan.corruptCopies().isEmpty() && !hasUnreadTail) {

@@ -58,6 +58,8 @@ public final class SegmentStore implements BlobStore {
     private final ReadWatchdog readWatchdog;
     private final BlobReader reader;
     private final DuplicateFilter duplicateFilter;
+    private final RecordRestorer restorer;
+    private final SegmentRescanner rescanner;
     private final LockRecord lockRecord;
     private final Reclaimer reclaimer;
     private final Scrubber scrubber;
@@ -130,6 +132,8 @@ public final class SegmentStore implements BlobStore {
         readWatchdog = new ReadWatchdog(context);
         reader = new BlobReader(context, handles, verifier, readWatchdog);
         duplicateFilter = new DuplicateFilter(context, verifier, commits, declarations);
+        restorer = new RecordRestorer(context, commits, duplicateFilter, declarations);
+        rescanner = new SegmentRescanner(context, restorer, recovered.unreadPages());
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
         recovered.unindexedFiles().forEach(reclaimer::addReleasedRecords);
@@ -485,14 +489,17 @@ public final class SegmentStore implements BlobStore {
             callback.accept(false);
             return;
         }
-        verifier.verifyBlob(digest, state -> {
-            boolean shouldRemove = state == CopyState.DAMAGED && isDeclaredLost(digest) && !index.isPinned(digest);
+        rescanner.awaitPass(() -> verifier.verifyBlob(digest, state -> {
+            boolean shouldRemove = state == CopyState.DAMAGED
+                    && isDeclaredLost(digest)
+                    && !index.isPinned(digest)
+                    && !restorer.hasPendingContent(digest);
             if (shouldRemove) {
                 index.discardCopy(digest);
                 saveRemovals();
             }
             callback.accept(shouldRemove);
-        });
+        }));
     }
 
     @Override
@@ -591,6 +598,9 @@ public final class SegmentStore implements BlobStore {
                 measureFreeSpace();
                 indexTasks.startSweep();
                 reclaimer.poll();
+                if (isActive) {
+                    rescanner.poll();
+                }
                 readWatchdog.checkProgress(MAINTENANCE_INTERVAL_NANOS);
                 handles.closeIdleRangeDescriptors();
                 scheduleMaintenance();

@@ -125,7 +125,7 @@ final class Advisor {
                     advice.request());
         }
         return adviseLoss(
-                "Start the absent nodes, restart those with RECORDS_LOST, or upload the blobs again",
+                "Start the absent nodes, or upload the blobs again",
                 new AdvisedRequest(
                         OperationType.DECLARE_LOSS,
                         List.of(),

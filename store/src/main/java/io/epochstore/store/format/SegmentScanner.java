@@ -15,10 +15,14 @@ public final class SegmentScanner {
      * @param summary every record that has a valid header
      * @param corruptCopies those whose content is truncated or fails its checksum
      * @param unreadableCopies those whose content cannot be read
-     * @param isComplete whether every page was read. If not, the segment may have further records
+     * @param unreadablePages the indexes of the pages that cannot be read, which may have further records
      */
     public record Result(
-            SegmentSummary summary, List<Copy> corruptCopies, List<Copy> unreadableCopies, boolean isComplete) {}
+            SegmentSummary summary, List<Copy> corruptCopies, List<Copy> unreadableCopies, BitSet unreadablePages) {
+        public boolean isComplete() {
+            return unreadablePages.isEmpty();
+        }
+    }
 
     private static final int WINDOW_BYTES = 4 * Limits.CHUNK_BYTES;
     private static final int PAGE_BYTES = 4096;
@@ -41,6 +45,15 @@ public final class SegmentScanner {
         return new SegmentScanner(file).scanRecords(segmentId, format);
     }
 
+    /** Returns whether one of the {@link Result#unreadablePages} of an earlier scan has become readable. */
+    public static boolean canReadAnyPage(DiskFile file, BitSet pages) throws IOException {
+        SegmentScanner scanner = new SegmentScanner(file);
+        return pages.stream()
+                .mapToLong(page -> (long) page * PAGE_BYTES)
+                .anyMatch(position ->
+                        scanner.tryRead(position, new byte[Math.clamp(scanner.size - position, 0, PAGE_BYTES)]));
+    }
+
     private Result scanRecords(int segmentId, RecordFormat format) throws IOException {
         SegmentSummary summary = new SegmentSummary(segmentId, 0);
         List<Copy> corruptCopies = new ArrayList<>();
@@ -61,7 +74,7 @@ public final class SegmentScanner {
             }
             position = copy.getEndOffset();
         }
-        return new Result(summary, corruptCopies, unreadableCopies, unreadablePages.isEmpty());
+        return new Result(summary, corruptCopies, unreadableCopies, unreadablePages);
     }
 
     private boolean isContentIntact(RecordFormat.Header header, long headerPosition) throws IOException {

@@ -148,6 +148,20 @@ public final class BlobIndex {
         return partition != null && index >= 0 && partition.log.getEntry(index).claimSegmentId() == record.segmentId();
     }
 
+    /** Returns whether a release has removed the claim in {@code record}. Its content may still serve later claims. */
+    public boolean isReleased(Copy record) {
+        Partition partition = findPartition(record.digest());
+        return partition != null && record.sequence() < partition.releasedBelow;
+    }
+
+    /** Returns whether recovery ignores {@code record} wholly, since it is torn, replaced or discarded. */
+    public boolean isDropped(Copy record) {
+        Partition partition = findPartition(record.digest());
+        return partition != null
+                && (record.sequence() < partition.discardedBelow.getOrDefault(record.digest(), 0L)
+                        || partition.removedSequences.contains(record.sequence()));
+    }
+
     public boolean isDamaged(Copy copy) {
         Partition partition = findPartition(copy.digest());
         return partition != null
@@ -177,7 +191,7 @@ public final class BlobIndex {
         }
     }
 
-    /** Replaces the location of a record that {@link #isIndexed}. */
+    /** Replaces the location of a record that {@link #isIndexed}, or gives one to a missing copy. */
     public void relocateRecord(Copy relocated) {
         Partition partition = getOrCreatePartition(getPartitionId(relocated.digest()));
         if (relocated.isClaimRecord()) {

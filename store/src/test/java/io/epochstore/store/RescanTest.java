@@ -1,0 +1,199 @@
+package io.epochstore.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.Claim;
+import io.epochstore.core.LogPosition;
+import io.epochstore.core.map.LostDigest;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.index.CopyState;
+import io.epochstore.testkit.disk.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The records in pages that a start could not read return without a restart, unless they were removed meanwhile. */
+final class RescanTest {
+    private static final Claim FIRST = new Claim(10, 10);
+    private static final Claim OTHER = new Claim(20, 20);
+
+    private final StoreFixture fixture =
+            new StoreFixture(2, StoreOptions.createDefault(StoreFixture.TINY.clusterId(), "node-1"));
+    private final TestBlob blob = TestBlob.createRandom(fixture.random, 300);
+
+    @BeforeEach
+    void writeBlobToFirstPage() {
+        fixture.enableClaims();
+        fixture.writeBlob(blob, FIRST);
+        // Later records are outside the unreadable page.
+        fixture.storeBlob(8192);
+    }
+
+    @Test
+    void restoresContentOfClaimRecord() {
+        restartWithMissingCopy();
+        fixture.runForSeconds(60);
+        assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DAMAGED);
+
+        clearFaultsAndAwaitRescan();
+
+        assertRestored(FIRST, OTHER);
+        fixture.restartAfterPowerLoss();
+        assertRestored(FIRST, OTHER);
+    }
+
+    @Test
+    void restoresContentOnFullDiskAndClaimOnceThereIsSpace() {
+        restartWithMissingCopy();
+        fixture.disk.setCapacityBytes(0);
+
+        clearFaultsAndAwaitRescan();
+        assertRestored(OTHER);
+
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        fixture.runForSeconds(10);
+        assertRestored(FIRST, OTHER);
+    }
+
+    @Test
+    void restoresBlobWithoutClaimRecordAtTheEndOfTheLog() {
+        restartWithUnreadablePage(blob);
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.ABSENT);
+        LogPosition cursor = fixture.store.getLogEnd(blob.getPartition());
+
+        clearFaultsAndAwaitRescan();
+
+        assertRestored(FIRST);
+        assertThat(fixture.listLog(blob.getPartition(), cursor)).contains(blob.digest());
+        fixture.runForSeconds(2);
+        fixture.restartAfterPowerLoss();
+        assertRestored(FIRST);
+    }
+
+    @Test
+    void restoresUnreadClaimRecord() {
+        fixture.appendClaim(blob, OTHER);
+        restartWithUnreadablePage(fixture.storeBlob(10));
+        assertThat(fixture.store.listClaims(blob.digest())).containsExactly(FIRST);
+
+        clearFaultsAndAwaitRescan();
+
+        assertRestored(FIRST, OTHER);
+    }
+
+    @Test
+    void replacesCopyThatIsDamagedElsewhere() {
+        restartAndDamageNewCopy();
+
+        clearFaultsAndAwaitRescan();
+
+        assertRestored(FIRST);
+    }
+
+    @Test
+    void keepsDeclaredCopyWhileItsReplacementIsReadableButLacksSpace() {
+        restartAndDamageNewCopy();
+        declareLoss();
+        fixture.runForSeconds(2);
+        fixture.disk.setCapacityBytes(0);
+        clearFaultsAndAwaitRescan();
+
+        assertThat(discardCopy()).isFalse();
+
+        fixture.disk.failReads(FileNames.formatSegment(1)::equals);
+        assertThat(discardCopy()).isTrue();
+    }
+
+    @Test
+    void discardRereadsThePagesFirst() {
+        restartWithMissingCopy();
+        declareLoss();
+        fixture.disk.clearReadFaults();
+
+        assertThat(discardCopy()).isFalse();
+
+        assertRestored(FIRST, OTHER);
+    }
+
+    @Test
+    void doesNotRestoreDiscardedCopy() {
+        restartWithMissingCopy();
+        declareLoss();
+        assertThat(discardCopy()).isTrue();
+
+        clearFaultsAndAwaitRescan();
+
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.ABSENT);
+    }
+
+    @Test
+    void doesNotRestoreReleasedCopy() {
+        restartWithMissingCopy();
+        fixture.store.releasePartition(blob.getPartition());
+
+        clearFaultsAndAwaitRescan();
+
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.ABSENT);
+    }
+
+    @Test
+    void doesNotRestoreEndedClaim() {
+        restartWithMissingCopy();
+        fixture.raiseCutoffs(StoreFixture.createCutoff(FIRST.namespaceId(), FIRST.generation() + 1));
+
+        clearFaultsAndAwaitRescan();
+
+        assertRestored(OTHER);
+    }
+
+    @Test
+    void doesNotRestoreCorruptContent() {
+        restartWithMissingCopy();
+        fixture.corruptBlob(blob, SimulatedDisk.RecordPart.CONTENT);
+
+        clearFaultsAndAwaitRescan();
+
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.DAMAGED);
+        declareLoss();
+        assertThat(discardCopy()).isTrue();
+    }
+
+    private void restartWithMissingCopy() {
+        fixture.appendClaim(blob, OTHER);
+        restartWithUnreadablePage(blob);
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.DAMAGED);
+    }
+
+    private void restartAndDamageNewCopy() {
+        restartWithUnreadablePage(blob);
+        fixture.writeBlob(blob, FIRST);
+        fixture.disk.flipBit(FileNames.formatSegment(2), 200);
+        assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DAMAGED);
+    }
+
+    private void restartWithUnreadablePage(TestBlob unreadable) {
+        fixture.disk.failReadsOfBlob(unreadable.digest(), unreadable.content());
+        fixture.restart();
+        fixture.runForSeconds(2);
+    }
+
+    private void clearFaultsAndAwaitRescan() {
+        fixture.disk.clearReadFaults();
+        fixture.runForSeconds(6);
+    }
+
+    private void declareLoss() {
+        fixture.store.applyLossDeclarations(List.of(new LostDigest(blob.digest(), 100)));
+        assertThat(fixture.store.isDeclaredLost(blob.digest())).isTrue();
+    }
+
+    private boolean discardCopy() {
+        return fixture.<Boolean>awaitResult(callback -> fixture.store.discardDamagedCopy(blob.digest(), callback));
+    }
+
+    private void assertRestored(Claim... claims) {
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.DURABLE);
+        assertThat(fixture.isReadable(blob)).isTrue();
+        assertThat(fixture.store.listClaims(blob.digest())).containsExactlyInAnyOrder(claims);
+    }
+}
