@@ -111,7 +111,8 @@ class PeerMessageFuzzTest extends NodeTestBase {
                         messages.createMessage(Long.class),
                         pull.cursors().stream()
                                 .map(_ -> messages.createMessage(LogPage.class))
-                                .toList());
+                                .toList(),
+                        messages.createMessage(Response.LogPages.class).tailEpochs());
             case SyncRequest.FetchBlobs _ -> messages.createMessage(Response.Blobs.class);
             case BlobRequest.Read _, BlobRequest.ReadInline _ -> messages.createMessage(Response.Content.class);
             case BlobRequest.CheckDigests _ -> messages.createMessage(Response.Holdings.class);

@@ -11,7 +11,10 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -53,6 +56,10 @@ final class RandomMessages {
     }
 
     private Object createValue(Type genericType, String name) {
+        if (genericType instanceof ParameterizedType map && map.getRawType().equals(NavigableMap.class)) {
+            Type[] arguments = map.getActualTypeArguments();
+            return new TreeMap<>(Map.of(createValue(arguments[0], ""), createValue(arguments[1], "")));
+        }
         if (genericType instanceof ParameterizedType list) {
             return Stream.generate(() -> createValue(list.getActualTypeArguments()[0], ""))
                     .limit(random.nextInt(4))

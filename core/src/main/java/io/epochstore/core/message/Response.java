@@ -11,6 +11,7 @@ import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -200,9 +201,18 @@ public sealed interface Response {
     @Tag(40)
     record HotBlob(int cacheCount) implements Response {}
 
-    /** One page for each cursor of the request, in order. */
+    /**
+     * One page for each cursor of the request, in order.
+     *
+     * @param tailEpochs by partition, for each tail that was requested from its start: it lists the writes of this and later epochs. A
+     *     tail without an entry proves nothing.
+     */
     @Tag(20)
-    record LogPages(long epoch, long incarnation, List<LogPage> pages) implements Response {}
+    record LogPages(
+            long epoch,
+            long incarnation,
+            List<LogPage> pages,
+            @Since(4) NavigableMap<Integer, Long> tailEpochs) implements Response {}
 
     /** The requested blobs of which the node has an intact copy, in request order. */
     @Tag(21)

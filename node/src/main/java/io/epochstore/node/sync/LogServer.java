@@ -19,6 +19,8 @@ import io.epochstore.store.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The source's side of P7: serves the digest logs, behind the fence of P2, and the blobs that they list. */
@@ -53,6 +55,7 @@ final class LogServer {
 
     private Response readPages(PullLogs request, long fenceEpoch, long incarnation) {
         List<LogPage> pages = new ArrayList<>(request.cursors().size());
+        NavigableMap<Integer, Long> tailEpochs = new TreeMap<>();
         int remainingEntries = MAX_RESPONSE_ENTRIES;
         for (Cursor cursor : request.cursors()) {
             int partition = cursor.partition();
@@ -61,7 +64,9 @@ final class LogServer {
             }
             LogPosition position = cursor.position();
             if (cursor.isTailOnly() && position.equals(LogPosition.START)) {
-                position = tailStarts.getStart(partition, request.pullerId());
+                TailStarts.Start start = tailStarts.getStart(partition, request.pullerId());
+                position = start.position();
+                tailEpochs.put(partition, start.firstEpoch());
             }
             LogPage page = remainingEntries == 0
                     ? new LogPage(List.of(), position, false)
@@ -69,7 +74,7 @@ final class LogServer {
             remainingEntries -= page.entries().size();
             pages.add(page);
         }
-        return new LogPages(fenceEpoch, incarnation, pages);
+        return new LogPages(fenceEpoch, incarnation, pages, tailEpochs);
     }
 
     void handleFetch(FetchBlobs request, Consumer<Response> responder) {

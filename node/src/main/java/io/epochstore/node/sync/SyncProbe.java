@@ -21,7 +21,6 @@ import io.epochstore.node.membership.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +40,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyncProbe {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
+
+    /** The position in one peer's log, which lists the writes of {@code firstEpoch} and later epochs from where the probe began. */
+    private record Pull(Cursor cursor, long firstEpoch) {
+        int getPartition() {
+            return cursor.partition();
+        }
+    }
 
     private final NodeContext context;
     private final BlobFetcher fetcher;
@@ -50,8 +57,8 @@ final class SyncProbe {
     /** The map of the request, with the {@code DOWN} nodes as {@code FAILED}: a retire asks for a cover without them. */
     private final ClusterMap map;
 
-    /** For each partition without a cover yet, this node and the peers whose blobs it is known to hold. */
-    private final Map<Integer, Set<Integer>> pulledIdsByPartition = new HashMap<>();
+    /** For each partition without a cover yet, the nodes whose blobs this node holds, each with the first epoch of those. */
+    private final Map<Integer, Map<Integer, Long>> pulledLogsByPartition = new HashMap<>();
 
     private final Set<Integer> syncedPartitions = new TreeSet<>();
     private boolean isFinished;
@@ -84,37 +91,40 @@ final class SyncProbe {
     }
 
     private void startPulls(List<Integer> partitions, Set<Integer> unforwardedPartitions) {
-        Map<Integer, Queue<Cursor>> cursorsByPeerId = new TreeMap<>();
+        Map<Integer, Queue<Pull>> pullsByPeerId = new TreeMap<>();
         for (int partition : partitions) {
             if (partition < 0
                     || partition >= map.assignments().size()
                     || syncedPartitions.contains(partition)
                     || !map.getAssignment(partition).isAssignedTo(self.id())
-                    || pulledIdsByPartition.putIfAbsent(partition, new HashSet<>()) != null) {
+                    || pulledLogsByPartition.putIfAbsent(partition, new HashMap<>()) != null) {
                 continue;
             }
             if (self.isFull() && !map.getAssignment(partition).current().contains(self.id())) {
                 // The substitute stores the writes that this node has missed.
-                pulledIdsByPartition.remove(partition);
+                pulledLogsByPartition.remove(partition);
                 if (!unforwardedPartitions.contains(partition)) {
                     syncedPartitions.add(partition);
                 }
                 continue;
             }
-            recordPulledLog(partition, self.id());
+            recordPulledLog(partition, self.id(), 0);
             boolean isTailOnly = isJoining(partition);
             for (int peerId : listSourceIds(partition, isTailOnly)) {
-                LogPosition position =
-                        isTailOnly ? LogPosition.START : context.store().getCursor(partition, peerId);
-                cursorsByPeerId
+                pullsByPeerId
                         .computeIfAbsent(peerId, _ -> new ArrayDeque<>())
-                        .add(new Cursor(partition, position, isTailOnly));
+                        .add(createPull(partition, peerId, isTailOnly));
             }
         }
-        cursorsByPeerId.remove(self.id());
-        cursorsByPeerId.forEach(this::sendPull);
+        pullsByPeerId.remove(self.id());
+        pullsByPeerId.forEach(this::sendPull);
         context.loop()
-                .schedule(pulledIdsByPartition.isEmpty() ? 0 : SyncPartitions.SYNC_TIMEOUT_NANOS, this::sendResponse);
+                .schedule(pulledLogsByPartition.isEmpty() ? 0 : SyncPartitions.SYNC_TIMEOUT_NANOS, this::sendResponse);
+    }
+
+    private Pull createPull(int partition, int peerId, boolean isTailOnly) {
+        LogPosition position = isTailOnly ? LogPosition.START : context.store().getCursor(partition, peerId);
+        return new Pull(new Cursor(partition, position, isTailOnly), isTailOnly ? UNKNOWN_EPOCH : 0);
     }
 
     /** The cover of a set with a declared loss includes the former holders (P5). */
@@ -143,49 +153,65 @@ final class SyncProbe {
                 .filter(set -> set.contains(self.id()));
     }
 
-    private void sendPull(int peerId, Queue<Cursor> queue) {
-        queue.removeIf(cursor -> !pulledIdsByPartition.containsKey(cursor.partition()));
+    private void sendPull(int peerId, Queue<Pull> queue) {
+        queue.removeIf(pull -> !pulledLogsByPartition.containsKey(pull.getPartition()));
         if (isFinished || queue.isEmpty()) {
             return;
         }
-        List<Cursor> cursors = Stream.generate(queue::remove)
+        List<Pull> pulls = Stream.generate(queue::remove)
                 .limit(Math.min(queue.size(), LogPuller.MAX_CURSORS_PER_PULL))
                 .toList();
         NodeInfo peer = map.getNode(peerId);
-        var request = new PullLogs(map.epoch(), self.id(), cursors);
+        var request = new PullLogs(
+                map.epoch(), self.id(), pulls.stream().map(Pull::cursor).toList());
         context.transport()
                 .sendRequest(peer.endpoint(), Lane.BULK, request, SyncPartitions.SYNC_TIMEOUT_NANOS, response -> {
                     if (response instanceof LogPages answer
                             && answer.incarnation() == peer.incarnation()
-                            && answer.pages().size() == cursors.size()
+                            && answer.pages().size() == pulls.size()
                             && context.view().isRegistered()) {
-                        var countdown = new Countdown(() -> sendPull(peerId, queue));
-                        for (int index = 0; index < cursors.size(); index++) {
-                            countdown.increment();
-                            fetchPage(
-                                    peerId, cursors.get(index), answer.pages().get(index), queue, countdown::decrement);
-                        }
-                        countdown.decrement();
+                        context.view().awaitEpoch(answer.epoch(), () -> fetchPages(peerId, pulls, answer, queue));
                     } else {
-                        queue.addAll(cursors);
+                        queue.addAll(pulls);
                         context.loop().schedule(RETRY_NANOS, () -> sendPull(peerId, queue));
                     }
                 });
     }
 
-    /** Fetches the blobs of {@code page}, and adds the cursor for the next pull, if any, to {@code queue}. */
-    private void fetchPage(int peerId, Cursor cursor, LogPage page, Queue<Cursor> queue, Runnable completion) {
+    private void fetchPages(int peerId, List<Pull> pulls, LogPages answer, Queue<Pull> queue) {
+        var countdown = new Countdown(() -> sendPull(peerId, queue));
+        for (int index = 0; index < pulls.size(); index++) {
+            Pull pull = pulls.get(index);
+            int partition = pull.getPartition();
+            Assignment newest = context.view().getMap().getAssignment(partition);
+            if (pull.cursor().isTailOnly() && (newest.isFullHolder(self.id()) || newest.isSettled())) {
+                // The backfill has ended, and so the peer no longer keeps the tail's start.
+                queue.add(createPull(partition, peerId, false));
+                continue;
+            }
+            if (pull.cursor().isTailOnly() && pull.cursor().position().equals(LogPosition.START)) {
+                pull = new Pull(pull.cursor(), answer.tailEpochs().getOrDefault(partition, UNKNOWN_EPOCH));
+            }
+            countdown.increment();
+            fetchPage(peerId, pull, answer.pages().get(index), queue, countdown::decrement);
+        }
+        countdown.decrement();
+    }
+
+    /** Fetches the blobs of {@code page}, and adds the next pull, if any, to {@code queue}. */
+    private void fetchPage(int peerId, Pull pull, LogPage page, Queue<Pull> queue, Runnable completion) {
+        Cursor cursor = pull.cursor();
         int partition = cursor.partition();
         List<LogPage.Entry> lacking = fetcher.listLacking(page.entries());
         Runnable completePage = () -> {
             if (!fetcher.listLacking(lacking).isEmpty()) {
-                queue.add(cursor);
+                queue.add(pull);
                 context.loop().schedule(RETRY_NANOS, completion);
                 return;
             }
             if (!page.isAtEnd()) {
-                queue.add(new Cursor(partition, page.lastPosition(), cursor.isTailOnly()));
-            } else if (recordPulledLog(partition, peerId) && pulledIdsByPartition.isEmpty()) {
+                queue.add(new Pull(new Cursor(partition, page.lastPosition(), cursor.isTailOnly()), pull.firstEpoch()));
+            } else if (recordPulledLog(partition, peerId, pull.firstEpoch()) && pulledLogsByPartition.isEmpty()) {
                 sendResponse();
             }
             completion.run();
@@ -200,31 +226,35 @@ final class SyncProbe {
     }
 
     /** Returns whether the log of {@code nodeId} completes a cover. */
-    private boolean recordPulledLog(int partition, int nodeId) {
-        Set<Integer> pulledIds = pulledIdsByPartition.get(partition);
-        if (pulledIds == null) {
+    private boolean recordPulledLog(int partition, int nodeId, long firstEpoch) {
+        Map<Integer, Long> firstEpochsByNodeId = pulledLogsByPartition.get(partition);
+        if (firstEpochsByNodeId == null) {
             return false;
         }
-        pulledIds.add(nodeId);
-        boolean isCovered = hasCover(partition, pulledIds);
+        firstEpochsByNodeId.put(nodeId, firstEpoch);
+        boolean isCovered = hasCover(partition, firstEpochsByNodeId);
         if (isCovered) {
-            pulledIdsByPartition.remove(partition);
+            pulledLogsByPartition.remove(partition);
             syncedPartitions.add(partition);
         }
         return isCovered;
     }
 
-    /** Whether the logs of {@code pulledIds} list the writes of every set for which {@link CopyRule} may count this node. */
-    private boolean hasCover(int partition, Set<Integer> pulledIds) {
+    /** Whether the pulled logs list the writes of every set for which {@link CopyRule} may count this node. */
+    private boolean hasCover(int partition, Map<Integer, Long> firstEpochsByNodeId) {
         Assignment assignment = map.getAssignment(partition);
-        Stream<CoverRule.@Nullable Clause> clauses =
-                streamOwnSets(partition).map(set -> CoverRule.findClause(map, assignment, set, pulledIds::contains));
+        Stream<CoverRule.@Nullable Clause> clauses = streamOwnSets(partition)
+                .map(set -> CoverRule.findClause(
+                        map,
+                        assignment,
+                        set,
+                        id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) <= set.startEpoch()));
         if (isJoining(partition)) {
             return clauses.allMatch(clause -> clause == CoverRule.Clause.TWO_INTACT_MEMBERS);
         }
         return assignment.getSyncedEpoch(self.id()) > ReportRule.UNCOVERED_SYNCED_EPOCH
                 ? clauses.allMatch(Objects::nonNull)
-                : CoverRule.coversAllSets(map, assignment, pulledIds::contains);
+                : CoverRule.coversAllSets(map, assignment, firstEpochsByNodeId::containsKey);
     }
 
     private void sendResponse() {

@@ -19,9 +19,13 @@ final class TailStarts {
 
     private record Follower(int partition, int nodeId) {}
 
+    /** The log lists, after {@code position}, every write that this incarnation has accepted in {@code firstEpoch} or later. */
+    record Start(LogPosition position, long firstEpoch) {}
+
     private final NodeContext context;
     private final AssignedPartitions assignedPartitions;
-    private Map<Follower, LogPosition> positions = new HashMap<>();
+    private Map<Follower, Start> starts = new HashMap<>();
+    private long recordedEpoch;
 
     TailStarts(NodeContext context, AssignedPartitions assignedPartitions) {
         this.context = context;
@@ -39,37 +43,40 @@ final class TailStarts {
         return sourceId < 0 && assignment.isDeferred(~sourceId);
     }
 
-    LogPosition getStart(int partition, int followerId) {
-        return positions.getOrDefault(
-                new Follower(partition, followerId), context.store().getLogEnd(partition));
+    /** Returns the end of the log for a node that needs no tail by this node's map, which may be newer than that node's. */
+    Start getStart(int partition, int followerId) {
+        Start start = starts.get(new Follower(partition, followerId));
+        return start != null ? start : new Start(context.store().getLogEnd(partition), recordedEpoch + 1);
     }
 
     private void recordStarts(ClusterMap map) {
-        Map<Follower, LogPosition> newPositions = new HashMap<>();
+        Map<Follower, Start> newStarts = new HashMap<>();
         assignedPartitions.forEach(partition -> {
             Assignment assignment = map.getAssignment(partition);
             for (int nodeId : assignment.isSettled() ? List.<Integer>of() : assignment.listAssignedNodeIds()) {
                 var follower = new Follower(partition, nodeId);
                 if (!assignment.isDeferred(nodeId) && !CopyRule.holdsEndedSets(map, assignment, nodeId)) {
-                    newPositions.put(follower, getStart(partition, nodeId));
+                    newStarts.put(follower, getStart(partition, nodeId));
                 } else if (assignment.isDeferred(nodeId)
                         && isTailSource(assignment, context.view().getSelf().id())) {
-                    newPositions.put(follower, loadOrSaveStart(partition, nodeId));
+                    newStarts.put(follower, loadOrSaveStart(partition, nodeId));
                 }
             }
         });
-        positions = newPositions;
+        starts = newStarts;
+        recordedEpoch = map.epoch();
     }
 
-    private LogPosition loadOrSaveStart(int partition, int substituteId) {
+    private Start loadOrSaveStart(int partition, int substituteId) {
+        Start start = getStart(partition, substituteId);
         LogPosition stored = context.store().getCursor(partition, ~substituteId);
         if (!stored.equals(LogPosition.START)) {
-            return stored;
+            return new Start(stored, start.firstEpoch());
         }
-        LogPosition start = getStart(partition, substituteId);
         if (substituteId != context.view().getSelf().id()) {
+            LogPosition position = start.position();
             context.store()
-                    .setCursor(partition, ~substituteId, start.equals(LogPosition.START) ? EMPTY_LOG_END : start);
+                    .setCursor(partition, ~substituteId, position.equals(LogPosition.START) ? EMPTY_LOG_END : position);
         }
         return start;
     }

@@ -3,12 +3,14 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.SyncPartitions;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,46 @@ class SyncProbeTest extends SyncTestBase {
         network.healPartitions();
         assertThat(syncPartition(3)).containsExactly(PARTITION);
         assertThat(digests).allMatch(digest -> holds(3, digest));
+    }
+
+    @Test
+    void joiningMemberDoesNotConfirmWhenItsBackfillEndsDuringTheProbe() {
+        ReplicaSet current = ReplicaSet.create(List.of(3, 1, 2), ledger.getEpoch() + 1, 0);
+        ReplicaSet previous = ReplicaSet.create(List.of(0, 1, 2), firstEpoch, current.startEpoch());
+        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2), List.of(), firstEpoch));
+        network.partition(List.of(getEndpoint(3)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(2)));
+        stopNode(0);
+        List.of(1, 2).forEach(nodeId -> stores.get(nodeId).appendBlob(DIGEST, new Payload(CONTENT), _ -> {}));
+        runSeconds(1);
+        corruptCopies(1, 2);
+        network.healPartitions();
+        List<Response> responses = sendRequest(3, new SyncPartitions(ledger.getEpoch(), List.of(PARTITION)));
+
+        runSeconds(1);
+        publish(new Assignment(current, List.of(), listSynced(1, 2, 3), List.of(), firstEpoch));
+
+        assertThat(((Response.Inventory) awaitResponse(responses)).partitions()).isEmpty();
+        assertThat(holds(3, DIGEST)).isFalse();
+    }
+
+    @Test
+    void substituteDoesNotConfirmByTheTailOfAMemberThatWasBeingBackfilled() throws IOException {
+        startNode(4);
+        waitUntil(() -> nodes.get(4).getReportedEpoch() > 0);
+        ReplicaSet current = ReplicaSet.create(List.of(3, 4, 2), ledger.getEpoch() + 1, 0);
+        ReplicaSet previous = ReplicaSet.create(List.of(0, 1, 2), firstEpoch, current.startEpoch());
+        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2), List.of(4), firstEpoch));
+        network.partition(List.of(getEndpoint(4)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(2)));
+        List<Digest> digests = appendBlobs(1, 100, 2, 3);
+        assertThat(syncPartition(4)).isEmpty();
+
+        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2, 3), List.of(4), firstEpoch));
+        assertThat(syncPartition(4)).isEmpty();
+        assertThat(digests).noneMatch(digest -> holds(4, digest));
+
+        network.healPartitions();
+        assertThat(syncPartition(4)).containsExactly(PARTITION);
+        assertThat(digests).allMatch(digest -> holds(4, digest));
     }
 
     @Test
