@@ -259,6 +259,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [reserved-hedge-lost-at-epoch-change](reserved-hedge-lost-at-epoch-change.md)
 - [restart-near-peak](restart-near-peak.md)
 - [silent-seeds-hide-reachable-seed](silent-seeds-hide-reachable-seed.md)
+- [waiting-requests-starve-minority-reads](waiting-requests-starve-minority-reads.md)
 - [stalled-rpc-frames-block-writes](stalled-rpc-frames-block-writes.md)
 
 ## HTTP, gRPC and Git LFS

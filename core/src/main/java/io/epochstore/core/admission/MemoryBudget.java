@@ -63,6 +63,14 @@ public final class MemoryBudget {
                 limitBytes - getPool(priority).getUsedBytes());
     }
 
+    /** As {@link #getFreeBytes}, but transfers that exceed their part take nothing from the quarter of the small requests. */
+    long getGrantableBytes(Priority priority) {
+        long freeBytes = getFreeBytes(priority);
+        return priority == Priority.INTERACTIVE
+                ? Math.max(freeBytes, capacityBytes / 4 - interactivePool.getUsedBytes())
+                : freeBytes;
+    }
+
     MemoryPool getPool(Priority priority) {
         return switch (priority) {
             case INTERACTIVE -> interactivePool;

@@ -103,7 +103,7 @@ final class MemoryPool {
 
     /** The pool's only reservation is always granted, so that no size and no other priority can block it forever. */
     private boolean isWithinShare(MemoryAccount account, long byteCount) {
-        return account.getUsedBytes() + byteCount <= budget.getFreeBytes(priority) / 2 || usedBytes == 0;
+        return account.getUsedBytes() + byteCount <= budget.getGrantableBytes(priority) / 2 || usedBytes == 0;
     }
 
     private void advanceTime(long byteCount) {

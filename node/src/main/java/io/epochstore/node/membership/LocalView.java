@@ -40,6 +40,10 @@ public final class LocalView {
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private Deque<EpochWaiter> waiters = new ArrayDeque<>();
     private boolean isExpiryScheduled;
+
+    /** The lowest epoch for which a wait has timed out since the last adoption. */
+    private long overdueEpoch = Long.MAX_VALUE;
+
     private Supplier<HighWaterMark> markSupplier = () -> HighWaterMark.NONE;
     private LongConsumer lagHandler = epoch -> {};
 
@@ -217,16 +221,21 @@ public final class LocalView {
 
     /**
      * Runs {@code task} once a registered node has adopted {@code epoch}, or has waited for it in vain. Runs it at once on
-     * a node that is not registered. The task checks {@link #isAtLeast}.
+     * a node that is not registered, or that has already waited in vain for that epoch or a lower one: a waiting request holds memory
+     * that reads need, and a node that is cut off from the ledger would never be without such requests. The task checks {@link #isAtLeast}.
      */
     public void awaitEpoch(long epoch, Runnable task) {
         if (self == null || getMapEpoch() >= epoch || waiters.size() >= MAX_EPOCH_WAITERS) {
             task.run();
             return;
         }
-        waiters.addLast(new EpochWaiter(epoch, loop.readNanos() + EPOCH_WAIT_NANOS, task));
-        scheduleExpiry();
         lagHandler.accept(epoch);
+        if (epoch >= overdueEpoch) {
+            task.run();
+        } else {
+            waiters.addLast(new EpochWaiter(epoch, loop.readNanos() + EPOCH_WAIT_NANOS, task));
+            scheduleExpiry();
+        }
     }
 
     void adoptStoredMap(ClusterMap map) {
@@ -290,6 +299,7 @@ public final class LocalView {
         isRetired |= self != null && self.state() == NodeState.RETIRED;
         listeners.forEach(listener -> listener.accept(map));
         publishRoutingMap();
+        overdueEpoch = Long.MAX_VALUE;
         releaseWaiters();
     }
 
@@ -307,7 +317,11 @@ public final class LocalView {
         Deque<EpochWaiter> candidates = waiters;
         waiters = new ArrayDeque<>();
         for (EpochWaiter waiter : candidates) {
-            if (self == null || getMapEpoch() >= waiter.epoch || nowNanos - waiter.deadlineNanos >= 0) {
+            boolean isAdopted = getMapEpoch() >= waiter.epoch;
+            if (!isAdopted && nowNanos - waiter.deadlineNanos >= 0) {
+                overdueEpoch = Math.min(overdueEpoch, waiter.epoch);
+            }
+            if (self == null || isAdopted || waiter.epoch >= overdueEpoch) {
                 waiter.task.run();
             } else {
                 waiters.addLast(waiter);
