@@ -190,6 +190,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [aborted-uploads-leave-staged-files](aborted-uploads-leave-staged-files.md)
 - [checkpoint-loss-is-reported-twice](checkpoint-loss-is-reported-twice.md)
 - [closed-gate-keeps-one-copy](closed-gate-keeps-one-copy.md)
+- [discarded-copy-blocks-handover](discarded-copy-blocks-handover.md)
 - [drained-node-never-repairs-damage](drained-node-never-repairs-damage.md)
 - [duplicate-uploads-starve-reclamation](duplicate-uploads-starve-reclamation.md)
 - [failed-substitutes-are-never-repaired](failed-substitutes-are-never-repaired.md)

@@ -8,6 +8,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.ConfirmHeld;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.index.CopyState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -102,6 +103,16 @@ final class ReleaseCheck {
         return entryCount == page.entries().size() ? page : context.store().readLog(partition, position, entryCount);
     }
 
+    /**
+     * The log lists a discarded copy until a checkpoint is saved, which a failed store, or a retired one that has lost records, does
+     * not do. No member can confirm that copy, and a checkpoint that saves the release also saves the discard.
+     */
+    private List<LogPage.Entry> listHeldEntries(LogPage page) {
+        return page.entries().stream()
+                .filter(entry -> context.store().getCopyState(entry.digest()) != CopyState.ABSENT)
+                .toList();
+    }
+
     private void recordConfirmedMember() {
         if (++confirmedMemberCount < ReplicaSet.SIZE) {
             return;
@@ -140,9 +151,10 @@ final class ReleaseCheck {
                 if (!page.isAtEnd() && !start.isRetry()) {
                     unconfirmedPages.addFirst(new PageStart(page.lastPosition(), false));
                 }
-                if (!page.entries().isEmpty()) {
+                List<LogPage.Entry> entries = listHeldEntries(page);
+                if (!entries.isEmpty()) {
                     unconfirmedPages.addFirst(start);
-                    sendRequest(owner.createRequest(epoch, partition, page.entries()), completion);
+                    sendRequest(owner.createRequest(epoch, partition, entries), completion);
                     return;
                 }
             }

@@ -3,6 +3,7 @@ package io.epochstore.node.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeState;
@@ -52,6 +53,51 @@ class HandoverTest extends SyncTestBase {
         assertThat(disks.getFirst().listFiles()).noneMatch(name -> name.endsWith(".segment"));
     }
 
+    /** A store that has lost records saves no checkpoint before its activation, so its log keeps listing the discarded copy. */
+    @Test
+    void directoryWithLostRecordsExitsOnceItsDamagedCopyIsDeclaredLost() throws IOException {
+        storeOnlyCopy();
+        Digest intactDigest = appendBlobs(1, 16, 0).getFirst();
+        byte[] lostContent = {1, 2, 3};
+        Digest lostDigest = Digest.compute(lostContent);
+        stores.getFirst().appendBlob(lostDigest, new Payload(lostContent), _ -> {});
+        runSeconds(3);
+        stopNode(0);
+        corruptCopies(0);
+        disks.getFirst().corruptBlob(lostDigest, lostContent, SimulatedDisk.RecordPart.HEADER);
+        retireNode0();
+        removeNode0();
+        restartNode(0);
+        runSeconds(30);
+        assertThat(stores.getFirst().listLostPartitions()).isNotEmpty();
+        assertThat(getHeartbeat(1).unavailableDigests()).containsExactly(DIGEST);
+        assertThat(exitMessages).isEmpty();
+
+        declareLoss();
+
+        assertHandoverCompletes(intactDigest);
+    }
+
+    @Test
+    void directoryThatCannotSaveACheckpointExitsOnceItsDamagedCopyIsDeclaredLost() throws IOException {
+        storeOnlyCopy();
+        Digest intactDigest = appendBlobs(1, 16, 0).getFirst();
+        runSeconds(3);
+        stopNode(0);
+        corruptCopies(0);
+        retireNode0();
+        removeNode0();
+        restartNode(0);
+        runSeconds(30);
+        assertThat(getHeartbeat(1).unavailableDigests()).containsExactly(DIGEST);
+        assertThat(exitMessages).isEmpty();
+
+        disks.getFirst().failNextSyncs(Integer.MAX_VALUE);
+        declareLoss();
+
+        assertHandoverCompletes(intactDigest);
+    }
+
     @Test
     void deliversToAnUnsettledPartitionAndKeepsItsCopyUntilAllMembersAnswer() throws IOException {
         storeOnlyCopy();
@@ -89,6 +135,15 @@ class HandoverTest extends SyncTestBase {
 
         waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
         assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    private void assertHandoverCompletes(Digest intactDigest) {
+        runSeconds(30);
+        assertThat(exitMessages).hasSize(1);
+        for (int nodeId : List.of(1, 2, 3)) {
+            assertThat(holds(nodeId, intactDigest)).isTrue();
+            assertThat(getHeartbeat(nodeId).unavailableDigests()).isEmpty();
+        }
     }
 
     private void storeOnlyCopy() {
