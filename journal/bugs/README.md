@@ -215,7 +215,6 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [reused-name-blocks-handover](reused-name-blocks-handover.md)
 - [scrub-verifies-page-cache](scrub-verifies-page-cache.md)
 - [stale-cutoff-retry-blocks-purge](stale-cutoff-retry-blocks-purge.md)
-- [small-substitute-leaves-two-copies](small-substitute-leaves-two-copies.md)
 - [stalled-disk-keeps-directory-locked](stalled-disk-keeps-directory-locked.md)
 - [substitute-misses-tail-after-restarts](substitute-misses-tail-after-restarts.md)
 - [substitutes-of-full-homes-never-sync](substitutes-of-full-homes-never-sync.md)
@@ -390,5 +389,6 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [lfs-shedding-test-times-out](lfs-shedding-test-times-out.md)
 - [repair-audit-expects-oversized-backfill](repair-audit-expects-oversized-backfill.md)
 - [simulator-seed-7122694](simulator-seed-7122694.md)
+- [small-substitute-leaves-two-copies](small-substitute-leaves-two-copies.md)
 - [synced-epoch-1-had-no-scenario](synced-epoch-1-had-no-scenario.md)
 - [train-does-not-end](train-does-not-end.md)

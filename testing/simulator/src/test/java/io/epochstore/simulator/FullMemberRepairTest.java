@@ -3,11 +3,14 @@ package io.epochstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.Move;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
 import io.epochstore.simulator.cluster.Environment;
@@ -15,11 +18,15 @@ import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.cluster.Violation;
 import io.epochstore.simulator.driver.Client;
 import io.epochstore.simulator.driver.RepairAudit;
+import io.epochstore.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two homes of partition 0 are full or failed, and the only other node can replace just one of them. */
+/** Homes of partition 0 are full or failed, and the only other node can replace just one of them. */
 class FullMemberRepairTest {
     private static final Duration DETECTION_TIME = Duration.ofSeconds(30);
     private static final int BLOB_BYTES = 60_000;
@@ -73,13 +80,21 @@ class FullMemberRepairTest {
         assertThat(cluster.listIntactHolders(digest)).hasSize(3).contains(substitute);
     }
 
-    /** No move is applied, as with a planner that orders no backfill. */
-    @Test
-    void auditRequiresAThirdCopyExactlyIfItsBackfillFits() {
+    /** No move that copies data is applied, as with a planner that orders no backfill. */
+    @ParameterizedTest(name = "hasFullHolder={0}")
+    @ValueSource(booleans = {true, false})
+    void auditRequiresAThirdCopyExactlyIfItsBackfillFits(boolean hasFullHolder) {
         saveBlob();
-        fillDisk(fullHomes.getFirst());
+        if (hasFullHolder) {
+            fillDisk(fullHomes.getFirst());
+        }
         cluster.log.setCommandFilter(command -> command instanceof Command.ApplyMoves moves
-                ? new Command.ApplyMoves(moves.timeMillis(), List.of(), moves.adoptedEpochs())
+                ? new Command.ApplyMoves(
+                        moves.timeMillis(),
+                        moves.moves().stream()
+                                .filter(move -> !hasFullHolder && move.kind() == Move.Kind.SUBSTITUTE)
+                                .toList(),
+                        moves.adoptedEpochs())
                 : command);
         failLastHome();
         assertThat(getAssignment().deferredNodeIds()).hasSize(1);
@@ -89,6 +104,45 @@ class FullMemberRepairTest {
 
         setFreeBytes(substitute, BLOB_BYTES);
         assertThatThrownBy(this::awaitCopies).isInstanceOf(Violation.class).hasMessageStartingWith("REPAIR: ");
+    }
+
+    @Test
+    void substituteOfAFailedHomeKeepsItsSpaceForWritesUntilThePartitionFits() {
+        List<Digest> oldDigests = saveBlobs(4);
+        setFreeBytes(substitute, 3 * BLOB_BYTES);
+        failLastHome();
+
+        awaitCopies();
+        assertThat(oldDigests)
+                .allSatisfy(
+                        digest -> assertThat(cluster.listIntactHolders(digest)).hasSize(2));
+        assertThat(cluster.listIntactHolders(saveBlob())).hasSize(3).contains(substitute);
+        assertThat(simulation.operator.fetchClusterStatus().orElseThrow().checks())
+                .extracting(HealthCheck::code)
+                .contains("REDUCED_REDUNDANCY");
+
+        substitute.getDisk().setCapacityBytes(Long.MAX_VALUE);
+        awaitCopies();
+        assertThat(oldDigests)
+                .allSatisfy(
+                        digest -> assertThat(cluster.listIntactHolders(digest)).hasSize(3));
+    }
+
+    /** The filter acts as a full home that does not forward the writes that it has refused. */
+    @Test
+    void auditRequiresARefusedWriteOnASubstituteWithoutSpaceForThePartition() {
+        saveBlobs(4);
+        setFreeBytes(substitute, 3 * BLOB_BYTES);
+        Runnable removeFilter = environment.addFilter((_, _, message) -> message instanceof SyncRequest.ConfirmHeld);
+        SimulatedDisk homeDisk = fullHomes.getFirst().getDisk();
+        homeDisk.setCapacityBytes(homeDisk.getAllocatedBytes());
+        Digest refusedDigest = saveBlob();
+
+        assertThatThrownBy(this::awaitCopies).isInstanceOf(Violation.class).hasMessageStartingWith("REPAIR: ");
+
+        removeFilter.run();
+        awaitCopies();
+        assertThat(cluster.listIntactHolders(refusedDigest)).hasSize(3).contains(substitute);
     }
 
     private void awaitCopies() {
@@ -123,6 +177,10 @@ class FullMemberRepairTest {
     private void fillDisk(StorageMachine machine) {
         machine.getDisk().setCapacityBytes(machine.getDisk().getAllocatedBytes());
         environment.scheduler.runFor(DETECTION_TIME);
+    }
+
+    private List<Digest> saveBlobs(int blobCount) {
+        return Stream.generate(this::saveBlob).limit(blobCount).toList();
     }
 
     private Digest saveBlob() {

@@ -47,13 +47,13 @@ public final class RepairAudit {
         waitUntilAbsent(Invariant.OPERATION_PROGRESS, this::findUnexplainedOperation);
     }
 
-    /** Runs until each saved blob has the copies that are due. */
+    /** Runs until each saved blob has the copies that are due. If a copy lacks only space for its backfill, status must show that. */
     public void awaitCopies() {
-        waitUntilAbsent(
-                Invariant.REPAIR,
-                () -> checkers.savedBlobs().listGuaranteed().stream()
-                        .flatMap(blob -> findMissingCopy(blob).stream())
-                        .findFirst());
+        waitUntilAbsent(Invariant.REPAIR, () -> findMissingCopy(/* requiresOversizedBackfill= */ false));
+        if (findMissingCopy(/* requiresOversizedBackfill= */ true).isPresent()) {
+            cluster.environment.countPath("repair.oversized_backfill");
+            new StatusAudit(cluster, checkers, operator).auditSteadyState(isReachable);
+        }
     }
 
     private void waitUntilAbsent(Invariant invariant, Supplier<Optional<String>> findProblem) {
@@ -68,7 +68,13 @@ public final class RepairAudit {
         }
     }
 
-    private Optional<String> findMissingCopy(SavedBlob blob) {
+    private Optional<String> findMissingCopy(boolean requiresOversizedBackfill) {
+        return checkers.savedBlobs().listGuaranteed().stream()
+                .flatMap(blob -> findMissingCopy(blob, requiresOversizedBackfill).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findMissingCopy(SavedBlob blob, boolean requiresOversizedBackfill) {
         Digest digest = blob.getDigest();
         ClusterMap map = cluster.getMap();
         int partition = map.getPartition(digest);
@@ -82,7 +88,7 @@ public final class RepairAudit {
                 .anyMatch(node -> !holders.contains(node)
                         && node.state() == NodeState.ACTIVE
                         && hasSpace(node)
-                        && !needsOversizedBackfill(blob, holders, node)
+                        && (requiresOversizedBackfill || !needsOversizedBackfill(blob, holders, node))
                         && (canReplaceMember(partition)
                                 || map.getAssignment(partition).current().contains(node.id())));
         long awaitedCount = cluster.streamNodes()
@@ -102,7 +108,7 @@ public final class RepairAudit {
     }
 
     /**
-     * Whether only a backfill that does not fit could give the node a third copy of a blob that a full node has stored before this one
+     * Whether only a backfill that does not fit could give the node a third copy of a blob that was saved before it
      * joined. That would fill the node too, and stop its writes.
      */
     private boolean needsOversizedBackfill(SavedBlob blob, List<NodeInfo> holders, NodeInfo node) {
@@ -110,7 +116,7 @@ public final class RepairAudit {
         int partition = map.getPartition(blob.getDigest());
         Assignment assignment = map.getAssignment(partition);
         if (holders.size() < ReplicaSet.WRITE_QUORUM
-                || holders.stream().noneMatch(NodeInfo::isFull)
+                || !(holders.stream().anyMatch(NodeInfo::isFull) || lacksOnlyCopyOfLeavingHome(partition, holders))
                 || (assignment.current().contains(node.id()) && !assignment.isDeferred(node.id()))
                 || Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
                         .anyMatch(set -> set.contains(node.id()) && set.startEpoch() <= blob.getEpoch())) {
@@ -123,6 +129,28 @@ public final class RepairAudit {
                 .mapToLong(digest -> cluster.environment.getContent(digest).length)
                 .sum();
         return missingBytes > getFreeBytes(node);
+    }
+
+    /**
+     * Whether a lost or draining home is not among {@code holders}, and no full home has yet to forward the blob. A write that a full
+     * home has refused is due on its substitute without a backfill.
+     */
+    private boolean lacksOnlyCopyOfLeavingHome(int partition, List<NodeInfo> holders) {
+        ClusterMap map = cluster.getMap();
+        boolean hasLeavingHome = false;
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            NodeInfo home = map.getNode(listHomeIds(partition).get(slot));
+            NodeInfo member = map.getNode(map.getAssignment(partition).current().getNodeId(slot));
+            if (holders.contains(home) || holders.contains(member)) {
+                continue;
+            }
+            if (!cluster.log.getState().canBeHome(home)) {
+                hasLeavingHome = true;
+            } else if (home.isFull() && isServing(home)) {
+                return false;
+            }
+        }
+        return hasLeavingHome;
     }
 
     /** Whether the node's copy is waited for, because {@code repair_delay} or {@code maintenance_timeout} has not passed. */
@@ -186,7 +214,7 @@ public final class RepairAudit {
                                 node.state(),
                                 node.health(),
                                 node.isFull() ? "/full" : "",
-                                isServing(node) ? "" : "/absent"))
+                                isServing(node) ? "/freeBytes=" + getFreeBytes(node) : "/absent"))
                 .toList();
     }
 }
