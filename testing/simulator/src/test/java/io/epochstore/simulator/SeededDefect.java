@@ -51,7 +51,7 @@ enum SeededDefect {
     SUBSTITUTE_SKIPS_FAILED_FETCH(
             "node.sync.LogPuller", "|= !holdsEveryBlob", "|= !holdsEveryBlob && !sync.isDeferred()"),
     REFUSED_WRITES_NOT_FORWARDED("node.sync.SyncService", "forwarder.start();", ""),
-    RELEASE_WITHOUT_CONFIRMATION("node.sync.ReleaseCheck", "if (!page.entries().isEmpty())", "if (false)"),
+    RELEASE_WITHOUT_CONFIRMATION("node.sync.ReleaseCheck", "if (!entries.isEmpty())", "if (false)"),
     EPOCH_REPORTED_BEFORE_REGISTRATION(
             "node.membership.LocalView", "return self == null ? 0 : getMapEpoch();", "return getMapEpoch();"),
     RESTART_KEEPS_SYNCED_EPOCH(
