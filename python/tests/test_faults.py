@@ -2,6 +2,7 @@ import os
 import signal
 
 import fsspec
+import numpy
 import pytest
 from support import compute_digest, describe_directory, pause_nodes, write_files, write_random_files
 
@@ -63,6 +64,33 @@ def test_download_continues_after_its_node_crashes(cluster, client, tmp_path, se
 
     assert (tmp_path / "copy").read_bytes() == content
     assert "range" in sent_requests[-1][2]
+
+
+def test_numpy_slices_survive_a_drain_and_the_crash_of_their_replica(cluster, client, tmp_path, sent_requests):
+    array = numpy.random.default_rng().random((8192, 1024))
+    numpy.save(tmp_path / "array.npy", array)
+    path = f"{client.put_tree(tmp_path)}/array.npy"
+    filesystem = fsspec.filesystem("epochstore", **cluster.get_options("read"))
+    digest = filesystem.info(path)["digest"]
+    sent_requests.clear()
+
+    with filesystem.open(path) as file:
+        numpy.lib.format.read_magic(file)
+        numpy.lib.format.read_array_header_1_0(file)
+        data_offset = file.tell()
+        replicas = cluster.list_replicas(digest)
+        killed_node = next(node for node in replicas if sent_requests[-1][1].startswith(node["http_url"] + "/"))
+        drained_node = next(node for node in replicas if node != killed_node)
+        cluster.run_command("node", "drain", drained_node["name"], "--no-wait")
+        os.kill(killed_node["pid"], signal.SIGKILL)
+        for row_index in (2000, 5000, 8000):
+            file.seek(data_offset + row_index * array[0].nbytes)
+            assert numpy.array_equal(numpy.frombuffer(file.read(array[0].nbytes)), array[row_index])
+    cluster.run_command("cluster", "restart", killed_node["name"])
+    cluster.run_command("node", "resume", drained_node["name"])
+
+    ranges = [headers["range"][6:].split("-") for _, url, headers in sent_requests if url.endswith(digest)]
+    assert 0 < sum(int(last) + 1 - int(first) for first, last in ranges) < array.nbytes / 5
 
 
 def test_tree_survives_a_drain_and_the_crash_of_the_only_seed(cluster, client, tmp_path):
