@@ -84,6 +84,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [maintenance-of-former-holder-refused](maintenance-of-former-holder-refused.md)
 - [maintenance-of-substitute-never-ends](maintenance-of-substitute-never-ends.md)
 - [overlapping-drains-exceed-capacity](overlapping-drains-exceed-capacity.md)
+- [oversized-blob-blocks-operation-silently](oversized-blob-blocks-operation-silently.md)
 - [patch-stops-node-added-meanwhile](patch-stops-node-added-meanwhile.md)
 - [patch-takes-any-restart-for-reboot](patch-takes-any-restart-for-reboot.md)
 - [patch-uses-stale-node-list](patch-uses-stale-node-list.md)

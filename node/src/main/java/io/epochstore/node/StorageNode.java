@@ -335,7 +335,8 @@ public final class StorageNode implements RequestHandler {
                     sync.listUnverifiedPartitions(),
                     listDamagedDigests(),
                     claimUsage,
-                    cutoffApplier.getAppliedEpoch());
+                    cutoffApplier.getAppliedEpoch(),
+                    sync.listSpacelessPartitions());
         }
 
         private List<Digest> listDamagedDigests() {

@@ -54,6 +54,7 @@ public sealed interface LedgerRequest extends Request {
      * @param damagedDigests all of its damaged copies, or none if there are more than {@link #MAX_DAMAGED_DIGESTS}
      * @param claimUsage its live claims; empty unless the heartbeat has {@code partitionUsage}
      * @param appliedEpoch the epoch of a map from the ledger whose namespaces it acts on, and whose cutoffs and purges are durable in its store
+     * @param spacelessPartitions those in which sync lacks the space for a blob, even if the node is not full; ascending
      */
     @Tag(31)
     record Heartbeat(
@@ -74,7 +75,8 @@ public sealed interface LedgerRequest extends Request {
             @Since(3) List<Integer> unverifiedPartitions,
             @Since(3) List<Digest> damagedDigests,
             @Since(4) List<ClaimUsage> claimUsage,
-            @Since(4) long appliedEpoch)
+            @Since(4) long appliedEpoch,
+            @Since(4) List<Integer> spacelessPartitions)
             implements LedgerRequest {
         public static final int MAX_UNAVAILABLE_DIGESTS = 64;
         public static final int MAX_DAMAGED_DIGESTS = 256;
@@ -111,7 +113,8 @@ public sealed interface LedgerRequest extends Request {
                     List.of(),
                     List.of(),
                     List.of(),
-                    epoch);
+                    epoch,
+                    List.of());
         }
     }
 

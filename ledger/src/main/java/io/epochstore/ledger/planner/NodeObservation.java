@@ -6,6 +6,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -97,6 +98,13 @@ public record NodeObservation(
         return adoptedEpoch >= minEpoch
                 && lastHeartbeat != null
                 && lastHeartbeat.holderReports().isEmpty();
+    }
+
+    /** Whether its sync of {@code partition} waits for space. It may still have space for smaller blobs. */
+    public boolean lacksSpaceFor(int partition) {
+        return lastHeartbeat != null
+                && isResponsive
+                && Collections.binarySearch(lastHeartbeat.spacelessPartitions(), partition) >= 0;
     }
 
     public boolean isFull() {

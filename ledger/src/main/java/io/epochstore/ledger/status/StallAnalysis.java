@@ -140,9 +140,11 @@ final class StallAnalysis {
             checkSubstitutes(partition);
         }
         List<Integer> fullIds = memberIds.stream()
-                .filter(id -> layout.lacksSpace(id)
-                        && (assignment.getSyncedEpoch(id) < assignment.current().startEpoch()
-                                || getContents(id).laggingPartitions().contains(partition)))
+                .filter(id -> observation.getNode(id).lacksSpaceFor(partition)
+                        || (layout.lacksSpace(id)
+                                && (assignment.getSyncedEpoch(id)
+                                                < assignment.current().startEpoch()
+                                        || getContents(id).laggingPartitions().contains(partition))))
                 .toList();
         addPartition(Blocker.Code.NO_SPACE, partition, fullIds);
         if (type == OperationType.RETIRE || type == OperationType.MAINTENANCE) {
@@ -250,7 +252,8 @@ final class StallAnalysis {
                                 advisor.adviseAbsentNodes("Bring them back", group.nodeIds())
                                         .text());
             case NO_SPACE ->
-                "%d partitions need more space than is free (full nodes: %s); add nodes".formatted(count, names);
+                "%d partitions need more space than is free (nodes without enough space: %s); add nodes or free space"
+                        .formatted(count, names);
             case TOO_FEW_NODES -> "fewer than %d nodes are active and live; add nodes".formatted(ReplicaSet.SIZE);
             case TOO_FEW_COPIES ->
                 "%d partitions have fewer than %d live copies on other nodes, until %s have returned or synced"

@@ -93,6 +93,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         List<Integer> damagedPartitions = List.of();
         List<Digest> damagedDigests = List.of();
         List<Integer> laggingPartitions = List.of();
+        List<Integer> spacelessPartitions = List.of();
         List<Digest> unavailableDigests = List.of();
         CredentialStatus credentials;
         boolean canSync = true;
@@ -323,7 +324,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 List.of(),
                 node.damagedDigests,
                 hasUsage ? listClaimUsage(node) : List.of(),
-                Math.min(state.getEpoch(), node.maxAppliedEpoch));
+                Math.min(state.getEpoch(), node.maxAppliedEpoch),
+                node.spacelessPartitions);
         coordinator.handleRequest(heartbeat, _ -> {});
     }
 

@@ -209,6 +209,33 @@ class LiveCopyTest {
     }
 
     @Test
+    void memberThatIsNotFullButLacksSpaceForABlobBlocksAnOperation() {
+        fixture = new CoordinatorFixture(6, 6, 4);
+        String drainedName = listMemberNames().getFirst();
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        long operationId = submitOperation(DRAIN, drainedName).id();
+        fixture.runUntil(() -> !listMemberNames().contains(drainedName), 10);
+        String receiverName = listMemberNames().getFirst();
+        assertThat(fixture.describeOperation(operationId).blockers()).isEmpty();
+
+        fixture.nodes.get(receiverName).spacelessPartitions = List.of(0);
+        fixture.runSeconds(3);
+
+        assertThat(fixture.describeNode(receiverName).full()).isFalse();
+        assertThat(fixture.describeOperation(operationId).blockers())
+                .singleElement()
+                .satisfies(blocker -> {
+                    assertThat(blocker.code()).isEqualTo("NO_SPACE");
+                    assertThat(blocker.nodes()).containsExactly(receiverName);
+                    assertThat(blocker.partitions()).containsExactly(0);
+                });
+
+        fixture.nodes.get(receiverName).spacelessPartitions = List.of();
+        fixture.runSeconds(3);
+        assertThat(fixture.describeOperation(operationId).blockers()).isEmpty();
+    }
+
+    @Test
     void spaceThatARunningDrainWillFillIsNotFree() {
         fixture = new CoordinatorFixture(5, 5);
         for (FakeNode node : fixture.nodes.values()) {

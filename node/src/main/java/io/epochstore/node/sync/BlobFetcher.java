@@ -54,6 +54,7 @@ final class BlobFetcher {
     private final CopyVerifier verifier;
     private final UnavailableBlobs unavailableBlobs;
     private final SourcePenalties penalties;
+    private final SpaceRefusals spaceRefusals;
     private long movedBytes;
 
     /** Set during an append of a claim without content. */
@@ -72,6 +73,7 @@ final class BlobFetcher {
         this.scheduler = new TransferScheduler(context.loop(), throttle, this::computeRank);
         this.isReceiving = isReceiving;
         this.penalties = new SourcePenalties(context.loop());
+        this.spaceRefusals = new SpaceRefusals(context);
         context.view().addListener(map -> {
             scheduler.refreshPriorities();
             penalties.retainNodes(map);
@@ -82,6 +84,10 @@ final class BlobFetcher {
     /** Returns the bytes fetched for backfill and repair. */
     long getMovedBytes() {
         return movedBytes;
+    }
+
+    List<Integer> listSpacelessPartitions() {
+        return spaceRefusals.listPartitions();
     }
 
     void resetMovedBytes() {
@@ -312,6 +318,9 @@ final class BlobFetcher {
                     tryNextSource();
                 } else {
                     lacking.forEach(entry -> unavailableBlobs.clearFailure(entry.digest()));
+                    if (result == WriteResult.NO_SPACE) {
+                        listLacking(lacking).forEach(entry -> spaceRefusals.recordRefusal(partition, entry));
+                    }
                     finish(); // The local write failed, so another source would not help.
                 }
             };

@@ -140,6 +140,11 @@ public final class SyncService {
                 .toList();
     }
 
+    /** Returns the partitions in which sync lacks the space for a blob. */
+    public List<Integer> listSpacelessPartitions() {
+        return fetcher.listSpacelessPartitions();
+    }
+
     /** Returns the partitions that this node has yet to verify for a peer's maintenance. */
     public List<Integer> listUnverifiedPartitions() {
         return maintenanceVerifier.listUnverifiedPartitions();

@@ -14,6 +14,30 @@ import org.junit.jupiter.api.Test;
 class SubstituteTest extends SyncTestBase {
     @Test
     void blobThatExceedsItsDiskDoesNotMakeItFull() {
+        Digest digest = storeBlobThatExceedsDiskOfNode3();
+
+        waitUntil(() -> getHeartbeat(3).laggingPartitions().contains(digest.getPartition(1)));
+
+        assertThat(stores.get(3).getStatus().freeBytes()).isPositive();
+    }
+
+    @Test
+    void reportsPartitionOfBlobThatExceedsItsDiskUntilItFits() {
+        Digest digest = storeBlobThatExceedsDiskOfNode3();
+        runSeconds(3);
+
+        for (int second = 0; second < 90; second++) {
+            assertThat(getHeartbeat(3).spacelessPartitions()).containsExactly(digest.getPartition(1));
+            runSeconds(1);
+        }
+
+        disks.get(3).setCapacityBytes(Long.MAX_VALUE);
+        waitUntil(() -> holds(3, digest));
+        runSeconds(1);
+        assertThat(getHeartbeat(3).spacelessPartitions()).isEmpty();
+    }
+
+    private Digest storeBlobThatExceedsDiskOfNode3() {
         disks.get(3).setCapacityBytes(Limits.CHUNK_BYTES);
         runSeconds(2);
         replaceNode0WithNode3(List.of(3));
@@ -22,10 +46,7 @@ class SubstituteTest extends SyncTestBase {
         BlobStore.Upload upload = stores.get(1).beginUpload(digest, content.length);
         upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> {});
         upload.writeChunk(new Payload(new byte[Limits.CHUNK_BYTES]), _ -> upload.commit(_ -> {}));
-
-        waitUntil(() -> getHeartbeat(3).laggingPartitions().contains(digest.getPartition(1)));
-
-        assertThat(stores.get(3).getStatus().freeBytes()).isPositive();
+        return digest;
     }
 
     @Test
