@@ -16,12 +16,14 @@ For the same reason, an unread blob without a claim record, and an unread claim 
 
 - A missing copy gets the record's location. That needs no write, so it works on a full disk.
 - A claim that the index lacks is written again, with the content if there is no intact copy. At its old sequence, the peers' cursors would have passed it.
+- A read or verification of a missing copy waits for a new pass, as one of any damaged copy reads the disk again. The first fix had only the periodic pass,
+  and seed 12003291 at commit c247b8c5 still failed `READABLE`, 32 ms after the read errors had ended.
 - A discard waits for a new pass, and keeps a copy whose content that pass could read.
 
 **Rejected.**
 
 - Advising a restart before the declaration, which was the workaround: the advice to declare the loss was still wrong.
-- Rescanning at each verification of a missing copy: it reads up to 256 MiB for each retry of a permanently bad sector, and never finds a blob without a claim record.
+- Only a whole scan at each verification of a missing copy: it reads up to 256 MiB for each retry of a permanently bad sector, and never finds a blob without a claim record.
 - Letting `hasIntactCopy` ignore such a record: it would hide advice that discards recoverable data.
 
 **Limit.** If a blob's only live claim is in an unread page and its content is in another file, the start finds that content unclaimed, and it may be reclaimed.

@@ -45,12 +45,18 @@ final class BlobVerifier {
     /** The latest request of each copy. Callers share it until it begins, so one blob is read once at a time. */
     private final Map<Copy, Request> latestRequests = new HashMap<>();
 
+    private Consumer<Runnable> rescanAction = Runnable::run;
     private int runningCount;
     private int callbackCount;
 
     BlobVerifier(StoreContext context, LossDeclarations declarations) {
         this.context = context;
         this.declarations = declarations;
+    }
+
+    /** Sets the action that precedes the verification of a missing copy. It may find the content, and then runs its argument. */
+    void setRescanAction(Consumer<Runnable> action) {
+        rescanAction = action;
     }
 
     /** As {@link BlobStore#verifyBlob}, but ignores pending writes. */
@@ -60,6 +66,18 @@ final class BlobVerifier {
 
     void verifyBlob(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
+        if (copy == null || !copy.isMissing() || callbackCount >= MAX_CALLBACK_COUNT) {
+            verifyCopy(copy, acceptsTags, callback);
+            return;
+        }
+        callbackCount++;
+        rescanAction.accept(() -> {
+            callbackCount--;
+            verifyCopy(context.index().findCopy(digest), acceptsTags, callback);
+        });
+    }
+
+    private void verifyCopy(@Nullable Copy copy, boolean acceptsTags, Consumer<CopyState> callback) {
         if (copy == null
                 || callbackCount >= MAX_CALLBACK_COUNT
                 || context.tasks().isClosing()) {

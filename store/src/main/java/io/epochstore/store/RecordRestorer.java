@@ -46,6 +46,9 @@ final class RecordRestorer {
     /** The pending digests whose content was intact at its last read. */
     private final Set<Digest> readableDigests = new HashSet<>();
 
+    /** False until the store is activated. Reads are served before that, and need only {@link #attachContent}. */
+    private boolean canWrite;
+
     RecordRestorer(
             StoreContext context, CommitQueue commits, DuplicateFilter duplicateFilter, LossDeclarations declarations) {
         this.context = context;
@@ -53,6 +56,10 @@ final class RecordRestorer {
         this.duplicateFilter = duplicateFilter;
         this.declarations = declarations;
         index = context.index();
+    }
+
+    void enableWrites() {
+        canWrite = true;
     }
 
     boolean hasPendingRecords() {
@@ -108,9 +115,9 @@ final class RecordRestorer {
     }
 
     private void restoreDigest(Digest digest, Consumer<Boolean> callback) {
-        readableDigests.remove(digest);
         FoundRecord record = findContentRecord(digest);
         if (record == null) {
+            readableDigests.remove(digest);
             writeNextClaim(digest, null, callback);
             return;
         }
@@ -125,10 +132,14 @@ final class RecordRestorer {
                                 writeNextClaim(digest, content.get(), callback);
                             } else {
                                 listRecords(digest).remove(record);
+                                readableDigests.remove(digest);
                                 callback.accept(false);
                             }
                         },
-                        _ -> callback.accept(false));
+                        _ -> {
+                            readableDigests.remove(digest);
+                            callback.accept(false);
+                        });
     }
 
     /** Returns nothing if the content does not match its digest. Blocks. */
@@ -164,8 +175,8 @@ final class RecordRestorer {
         if (claim == null && content != null && index.getCopyState(digest) == CopyState.DAMAGED) {
             claim = index.getClaimLookup().listClaims(digest).getFirst();
         }
-        if (claim == null) {
-            callback.accept(true);
+        if (claim == null || !canWrite) {
+            callback.accept(claim == null);
             return;
         }
         Consumer<WriteResult> continuation = result -> {

@@ -44,7 +44,7 @@ final class SegmentRescanner {
         nextPassNanos = context.loop().readNanos();
     }
 
-    /** Starts a pass if one is due. Called periodically, once the store is activated. */
+    /** Starts a pass if one is due. Called periodically. */
     void poll() {
         if (!isRunning && hasWork() && context.loop().readNanos() - nextPassNanos >= 0) {
             startPass();

@@ -134,6 +134,7 @@ public final class SegmentStore implements BlobStore {
         duplicateFilter = new DuplicateFilter(context, verifier, commits, declarations);
         restorer = new RecordRestorer(context, commits, duplicateFilter, declarations);
         rescanner = new SegmentRescanner(context, restorer, recovered.unreadPages());
+        verifier.setRescanAction(rescanner::awaitPass);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
         recovered.unindexedFiles().forEach(reclaimer::addReleasedRecords);
@@ -216,6 +217,7 @@ public final class SegmentStore implements BlobStore {
         declarations.recordActivation(incarnation);
         checkpointSaver.setSuspended(false);
         isActive = true;
+        restorer.enableWrites();
         saveCheckpoint();
     }
 
@@ -598,9 +600,7 @@ public final class SegmentStore implements BlobStore {
                 measureFreeSpace();
                 indexTasks.startSweep();
                 reclaimer.poll();
-                if (isActive) {
-                    rescanner.poll();
-                }
+                rescanner.poll();
                 readWatchdog.checkProgress(MAINTENANCE_INTERVAL_NANOS);
                 handles.closeIdleRangeDescriptors();
                 scheduleMaintenance();

@@ -8,6 +8,7 @@ import io.epochstore.core.map.LostDigest;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,31 @@ final class RescanTest {
 
         assertRestored(FIRST, OTHER);
         fixture.restartAfterPowerLoss();
+        assertRestored(FIRST, OTHER);
+    }
+
+    @Test
+    void firstReadAfterTheErrorsSucceeds() {
+        restartWithMissingCopy();
+        assertThat(fixture.readBlob(blob)).isEqualTo(ReadResult.Miss.DAMAGED);
+
+        fixture.disk.clearReadFaults();
+
+        assertThat(fixture.isReadable(blob)).isTrue();
+    }
+
+    @Test
+    void readSucceedsBeforeActivationAndClaimIsWrittenAfterIt() throws IOException {
+        fixture.appendClaim(blob, OTHER);
+        fixture.disk.failReadsOfBlob(blob.digest(), blob.content());
+        fixture.reopen();
+        fixture.disk.clearReadFaults();
+
+        assertThat(fixture.isReadable(blob)).isTrue();
+        assertRestored(OTHER);
+
+        fixture.activateStore();
+        fixture.runForSeconds(6);
         assertRestored(FIRST, OTHER);
     }
 
