@@ -1,0 +1,24 @@
+# A maintenance is accepted with one live copy, because a tail omits a duplicate write
+
+**Open.** Found by a search of random seeds: seed 12203670 violates `SAFE_REMOVAL` at 773cfb31 (`bin/simulate --trace --seed 12203670 --count 1`).
+
+**Symptom.** A maintenance of E is accepted while a saved blob is only on A and E.
+
+**Cause.** The disks of B, D and F are full, and the map does not show that yet.
+
+| Epoch | Set | Event |
+|---|---|---|
+| 5 | E D B | Only E stores `x`, so it is not saved |
+| 6 | E D F | F joins. E's tail for F starts after `x` |
+| 7 | E A F | The write is repeated. A stores `x`, and E acknowledges its existing copy without a new log entry. `x` is saved |
+
+For the maintenance, F's `SyncProbe` pulls E's tail, which is empty. It takes E and itself for a cover of both of its sets (P5a) and confirms, so `CopyRule` counts A and F. A tail is assumed to list all of the source's writes
+since its start, which is false for an acknowledged duplicate. D and B, which had left, need only a cover of their own sets.
+
+Being safe to stop needs synced epochs, and so whole logs. Whether the lag of a joining member or substitute, and the counts in status, have the same gap was not tested.
+
+**Options.** None was built.
+
+- A member that acknowledges a copy whose entry precedes one of its tail starts first appends a claim record, so that the tail lists it. That costs an fsync for such duplicates, only while a partition is unsettled. It must include the existence checks that complete a write.
+- The source lists such digests from memory with its tail. A restart already ends a tail.
+- Requiring the tails of both peers closes this schedule, but not the one in which both had `x` before their tails began.
