@@ -13,7 +13,9 @@
 `RepairAudit` accepted that only beside a full holder ([repair-audit-expects-oversized-backfill](repair-audit-expects-oversized-backfill.md)). Otherwise it passed only once the substitute had no free byte.
 
 **Fix.** The audit also accepts the missing third copy if a lost or draining home and its substitute both lack the blob, and no running full home has yet to forward it. The other conditions remain: 2 holders, a node that has
-no order to copy and joined after the blob was saved, and saved bytes that exceed its free bytes. Whenever it accepts a missing copy for lack of space, it now runs `StatusAudit`, so status must show that copy as missing.
+no order to copy and joined after the blob was saved, and missing bytes that exceed its free bytes. Whenever it accepts a missing copy for lack of space, it now runs `StatusAudit`, so status must show that copy as missing.
+
+Seed 12201679 at 773cfb31 showed a second error: the audit summed only the guaranteed blobs, but a backfill fetches all that the holders list. It now sums the blobs in the holders' indexes that the node lacks.
 
 **Rejected.**
 
@@ -25,10 +27,11 @@ no order to copy and joined after the blob was saved, and saved bytes that excee
 
 **Cost.** The audit no longer demands a third copy in that state. It demands a second copy as before, and 3 copies of every blob once the faults have stopped.
 
-**Test.** Both seeds pass with the new audit. In `FullMemberRepairTest`:
+**Test.** These seeds, and seed 12000867 at c247b8c5, pass with the new audit. In `FullMemberRepairTest`:
 
 | Test | Fails with |
 |---|---|
 | `auditRequiresAThirdCopyExactlyIfItsBackfillFits`, without a full holder | The old audit, or a status that counts 3 copies |
 | `auditRequiresARefusedWriteOnASubstituteWithoutSpaceForThePartition` | An audit that only drops the condition of a full holder |
+| `auditCountsUnsavedBlobsInTheSizeOfABackfill` | An audit that sums only saved blobs |
 | `substituteOfAFailedHomeKeepsItsSpaceForWritesUntilThePartitionFits` | The old audit, or a planner that orders a backfill that does not fit |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.settings.Setting;
@@ -126,6 +127,26 @@ class FullMemberRepairTest {
         assertThat(oldDigests)
                 .allSatisfy(
                         digest -> assertThat(cluster.listIntactHolders(digest)).hasSize(3));
+    }
+
+    /** A backfill fetches every blob that the holders list, also one that no client was told is saved. */
+    @Test
+    void auditCountsUnsavedBlobsInTheSizeOfABackfill() {
+        Digest savedDigest = saveBlob();
+        Digest unsavedDigest = environment.createBlob(
+                4 * BLOB_BYTES, candidate -> cluster.getMap().getPartition(candidate) == 0);
+        homes.getFirst()
+                .getStore()
+                .appendBlob(unsavedDigest, new Payload(environment.getContent(unsavedDigest)), _ -> {});
+        setFreeBytes(substitute, 3 * BLOB_BYTES);
+        failLastHome();
+
+        awaitCopies();
+        assertThat(cluster.listIntactHolders(savedDigest)).hasSize(2);
+
+        substitute.getDisk().setCapacityBytes(Long.MAX_VALUE);
+        awaitCopies();
+        assertThat(cluster.listIntactHolders(savedDigest)).hasSize(3);
     }
 
     /** The filter acts as a full home that does not forward the writes that it has refused. */

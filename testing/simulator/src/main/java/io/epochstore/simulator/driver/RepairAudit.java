@@ -122,10 +122,11 @@ public final class RepairAudit {
                         .anyMatch(set -> set.contains(node.id()) && set.startEpoch() <= blob.getEpoch())) {
             return false;
         }
-        long missingBytes = checkers.savedBlobs().listGuaranteed().stream()
-                .filter(other -> map.getPartition(other.getDigest()) == partition
-                        && !other.isIntactOn(cluster.getRegisteredMachine(node)))
-                .map(SavedBlob::getDigest)
+        // A backfill fetches every blob that the holders list, whether or not it was saved.
+        long missingBytes = holders.stream()
+                .flatMap(holder -> cluster.getRegisteredMachine(holder).getDirectory().listIndexedDigests().stream())
+                .distinct()
+                .filter(digest -> map.getPartition(digest) == partition && !hasIntactCopy(node, digest))
                 .mapToLong(digest -> cluster.environment.getContent(digest).length)
                 .sum();
         return missingBytes > getFreeBytes(node);
