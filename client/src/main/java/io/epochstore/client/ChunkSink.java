@@ -9,11 +9,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the content of a download in order and without a copy, on the client's loop. */
 public interface ChunkSink {
+    long UNKNOWN_SIZE = -1;
     /** Called once, before any chunk, with the size of the whole blob. */
     default void beginBlob(long size) {}
 
-    /** Borrows the whole verified content of a blob that a replica has sent inline, of which the sink may get only a range. */
-    default void observeInlineBlob(Payload content) {}
+    /** Returns the size that an earlier read has found, which saves a request, or else {@link #UNKNOWN_SIZE}. */
+    default long findBlobSize() {
+        return UNKNOWN_SIZE;
+    }
+
+    /** Whether the first request for a whole blob should ask for a chunk, although the client has lately read small blobs. */
+    default boolean expectsLargeBlob() {
+        return false;
+    }
+
+    /**
+     * Whether a whole large blob needs no hash if its replicas verify every chunk by a tag or a SHA-256. That is only for a node's
+     * gateway whose connections have TLS.
+     */
+    default boolean trustsNodes() {
+        return false;
+    }
 
     /**
      * Called after {@link #beginBlob} if the blob exceeds {@link Limits#MAX_INLINE_BYTES}. The download holds no content until

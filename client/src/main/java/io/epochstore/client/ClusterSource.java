@@ -26,8 +26,11 @@ final class ClusterSource implements BlobSource {
         EVERY_RECORD,
         /** For a reader that hashes the blob, and has every read compared with its checksum. */
         EVERY_READ,
-        /** For a reader of a range, which cannot hash the blob. The node compares each chunk with a SHA-256. */
-        CHUNK_HASH
+        /** For a reader of a range, which cannot hash the blob. The node compares each chunk with its tag or a SHA-256. */
+        CHUNK_HASH,
+
+        /** The same for a reader that {@linkplain ChunkSink#trustsNodes trusts the nodes}, also of a whole blob. */
+        TRUSTED_CHUNK_HASH
     }
 
     private final OperationContext context;
@@ -59,6 +62,11 @@ final class ClusterSource implements BlobSource {
                 : new ClusterSource(context, digest, found.size(), holder, Check.EVERY_READ);
     }
 
+    static Failed createDisappearedError(Digest digest) {
+        return new Failed(
+                ErrorCode.UNAVAILABLE, "the only copy of digest=%s disappeared during the transfer".formatted(digest));
+    }
+
     @Override
     public long getSize() {
         return size;
@@ -87,10 +95,8 @@ final class ClusterSource implements BlobSource {
             callback.accept(
                     switch (result) {
                         case GetResult.Found found -> new ChunkResult.Chunk(found.payload());
-                        case GetResult.NotFound _ ->
-                            new Failed(
-                                    ErrorCode.UNAVAILABLE,
-                                    "the only copy of digest=%s disappeared during the transfer".formatted(digest));
+                        case GetResult.NotFound _ -> createDisappearedError(digest);
+
                         case Failed error -> error;
                     });
         });
@@ -123,6 +129,9 @@ final class ClusterSource implements BlobSource {
 
         if (check == Check.CHUNK_HASH) {
             return ReadQuery.Verifier.NODE_HASH;
+        }
+        if (check == Check.TRUSTED_CHUNK_HASH) {
+            return ReadQuery.Verifier.TRUSTED_NODE_HASH;
         }
         if (check == Check.NONE || (check == Check.EVERY_RECORD && length == size)) {
             return ReadQuery.Verifier.BLOB_DIGEST;

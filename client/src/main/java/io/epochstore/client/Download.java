@@ -5,9 +5,11 @@ import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Moves a range of one blob to a sink. A whole blob is hashed on its way, and the sink gets the last chunk only if the digest
  * matches. If it does not, the nodes that served it are told to verify their copies. The download then starts again at another
  * node, unless the sink has taken chunks that it cannot discard.
+ *
+ * <p>For a sink that {@linkplain ChunkSink#trustsNodes trusts the nodes}, the first chunk decides. If its node has verified it, the
+ * blob is not hashed, and every other chunk must be verified too.
  */
 final class Download {
     private final OperationContext context;
@@ -31,10 +36,16 @@ final class Download {
     /** Bounds the downloads to memory and files. Another sink may block for ever, and must not make others wait. */
     private final boolean needsPermit;
 
+    private final boolean trustsNodes;
+
     private TransferQueue.@Nullable Permit permit;
     private long size;
     private long writtenBytes;
     private boolean hasDigestMismatch;
+    private boolean isVerifiedByNodes;
+
+    /** Whether a node has yet to tell whether it can verify the blob for a sink that trusts it. */
+    private boolean isTrustUndecided;
 
     Download(OperationContext context, BlobRange range, ChunkSink sink, Consumer<GetResult> callback) {
         this.context = context;
@@ -45,26 +56,26 @@ final class Download {
         ChunkBudget sinkBudget = sink.findBudget();
         budget = sinkBudget != null ? sinkBudget : context.readPacer.limitBudget(context.readAhead.createBudget());
         needsPermit = sinkBudget == null && sink.canRestart();
+        ClusterMap map = sink.trustsNodes() ? context.router.findMap() : null;
+        // Before version 4 no copy has tags, and a node may be too old to verify more than checksums.
+        trustsNodes = map != null && map.hasVersion4Rules();
     }
 
     void start() {
-        long cachedSize = cache == null ? LocalCache.NOT_CACHED : cache.findBlobSize(range.offset());
-        if (cachedSize != LocalCache.NOT_CACHED) {
-            handleFirstResult(new GetResult.Found(cachedSize, Payload.EMPTY), null);
+        isTrustUndecided = trustsNodes;
+        long knownSize = cache == null ? ChunkSink.UNKNOWN_SIZE : findCachedSize(cache);
+        knownSize = knownSize == ChunkSink.UNKNOWN_SIZE ? sink.findBlobSize() : knownSize;
+        if (knownSize > Limits.MAX_INLINE_BYTES) {
+            handleFirstResult(new GetResult.Found(knownSize, Payload.EMPTY), null);
             return;
         }
-        int reservedBytes = range.isUnbounded() && context.sizePredictor.expectsLargeBlob()
+        int reservedBytes = range.isUnbounded() && (sink.expectsLargeBlob() || context.sizePredictor.expectsLargeBlob())
                 ? budget.reserveChunk(Limits.CHUNK_BYTES, false)
                 : 0;
         ReadQuery query = reservedBytes == Limits.CHUNK_BYTES
-                ? new ReadQuery.FirstChunk(range.digest(), sink.canRestart())
+                ? createFirstChunkQuery(reservedBytes)
                 : new ReadQuery.Inline(range.digest());
-        ReadOperation.startRead(context, query, null, (result, holder) -> {
-            if (reservedBytes > 0) {
-                budget.releaseChunk(reservedBytes);
-            }
-            handleFirstResult(result, holder);
-        });
+        startRead(query, reservedBytes, null, this::handleFirstResult);
     }
 
     /** Continues after a read of {@link ReadQuery.Inline} or {@link ReadQuery.FirstChunk}. */
@@ -77,24 +88,80 @@ final class Download {
         context.sizePredictor.recordSize(size);
         sink.beginBlob(size);
         long length = range.getLength(size);
-        if (size > Limits.MAX_INLINE_BYTES) {
+        if (size > Limits.MAX_INLINE_BYTES && isTrustUndecided && isWholeBlob()) {
+            sink.awaitCapacity(error -> decideTrust(holder, error));
+        } else if (size > Limits.MAX_INLINE_BYTES) {
             ClusterSource source = createSource(holder, chooseFirstCheck());
-            source.lendFirstChunk(content, () -> awaitCapacity(source));
+            long waitStartNanos = context.loop.readNanos();
+            source.lendFirstChunk(
+                    content, () -> sink.awaitCapacity(error -> acquirePermit(source, waitStartNanos, error)));
         } else if (length == 0 || context.abortError != null) {
             finish(context.abortError);
         } else {
-            sink.observeInlineBlob(content);
             sink.writeChunk(content.slice((int) range.offset(), (int) length), this::finish);
         }
     }
 
-    private boolean isHashed() {
+    /** A cached first chunk decides about the trust as a node's answer does. */
+    private long findCachedSize(LocalCache chunks) {
+        long verifiedSize = chunks.findBlobSize(range.offset(), true);
+        isVerifiedByNodes = isTrustUndecided && verifiedSize != ChunkSink.UNKNOWN_SIZE;
+        long cachedSize =
+                verifiedSize == ChunkSink.UNKNOWN_SIZE ? chunks.findBlobSize(range.offset(), false) : verifiedSize;
+        isTrustUndecided &= cachedSize == ChunkSink.UNKNOWN_SIZE;
+        return cachedSize;
+    }
+
+    private ReadQuery createFirstChunkQuery(int length) {
+        isTrustUndecided = false;
+        return new ReadQuery.FirstChunk(
+                range.digest(), length, sink.canRestart(), trustsNodes ? () -> isVerifiedByNodes = true : null);
+    }
+
+    /** The reservation of {@code reservedBytes} ends with the read. */
+    private void startRead(
+            ReadQuery query,
+            int reservedBytes,
+            @Nullable Peer preferredHolder,
+            BiConsumer<GetResult, @Nullable Peer> handler) {
+        ReadOperation.startRead(context, query, preferredHolder, (result, holder) -> {
+            if (reservedBytes > 0) {
+                budget.releaseChunk(reservedBytes);
+            }
+            handler.accept(result, holder);
+        });
+    }
+
+    private void decideTrust(@Nullable Peer preferredHolder, @Nullable Failed error) {
+        if (error != null) {
+            finish(error);
+            return;
+        }
+        int reservedBytes = budget.reserveChunk(Limits.CHUNK_BYTES, true);
+        startRead(createFirstChunkQuery(reservedBytes), reservedBytes, preferredHolder, (result, holder) -> {
+            if (result instanceof GetResult.Found found && found.size() == size) {
+                ClusterSource source = createSource(holder, chooseFirstCheck());
+                source.lendFirstChunk(found.payload(), () -> acquirePermit(source, context.loop.readNanos(), null));
+            } else {
+                finish(
+                        result instanceof Failed failure
+                                ? failure
+                                : ClusterSource.createDisappearedError(range.digest()));
+            }
+        });
+    }
+
+    private boolean isWholeBlob() {
         return range.getLength(size) == size;
+    }
+
+    private boolean isHashed() {
+        return isWholeBlob() && !isVerifiedByNodes;
     }
 
     private ClusterSource.Check chooseFirstCheck() {
         if (!isHashed()) {
-            return ClusterSource.Check.CHUNK_HASH;
+            return trustsNodes ? ClusterSource.Check.TRUSTED_CHUNK_HASH : ClusterSource.Check.CHUNK_HASH;
         }
         return sink.canRestart() ? ClusterSource.Check.NONE : ClusterSource.Check.EVERY_RECORD;
     }
@@ -106,8 +173,8 @@ final class Download {
         return new ClusterSource(context, range.digest(), size, holder, check);
     }
 
-    private void awaitCapacity(ClusterSource source) {
-        long waitStartNanos = context.loop.readNanos();
+    private void acquirePermit(ClusterSource source, long waitStartNanos, @Nullable Failed capacityError) {
+
         Consumer<@Nullable Failed> start = error -> {
             if (error == null) {
                 ChunkPipeline pipeline = startAttempt(source, addCache(source));
@@ -118,14 +185,12 @@ final class Download {
                 finish(error);
             }
         };
-        sink.awaitCapacity(error -> {
-            if (error == null && needsPermit) {
-                permit = context.downloads.createPermit(range.getLength(size), 1);
-                DownloadWaiter.acquirePermit(context, permit, start);
-            } else {
-                start.accept(error);
-            }
-        });
+        if (capacityError == null && needsPermit) {
+            permit = context.downloads.createPermit(range.getLength(size), 1);
+            DownloadWaiter.acquirePermit(context, permit, start);
+        } else {
+            start.accept(capacityError);
+        }
     }
 
     /** Other nodes' caches serve only a download that the digest verifies. */

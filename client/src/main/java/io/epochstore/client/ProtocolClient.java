@@ -158,6 +158,13 @@ public final class ProtocolClient {
         }
     }
 
+    /** Reads and verifies a blob of up to {@link Limits#MAX_INLINE_BYTES}. The result for a larger one has only its size. */
+    public void getInline(Digest digest, Consumer<GetResult> callback) {
+        if (admitOperation(callback)) {
+            transfers.readInline(digest, countCall(callback));
+        }
+    }
+
     /** Reads a blob's size. Like any read, it does not prove that the blob is saved. */
     public void getSize(Digest digest, Consumer<GetResult> callback) {
         Objects.requireNonNull(digest, "digest");
@@ -169,7 +176,7 @@ public final class ProtocolClient {
     /**
      * Streams up to {@code maxLength} bytes from {@code offset} to {@code sink}; none if {@code offset} is past the end. A
      * whole blob is verified against its digest before the sink gets the last chunk. A part of a large blob is verified
-     * by the node, with the SHA-256 of each chunk.
+     * by the node, with the tag or the SHA-256 of each chunk.
      */
     public void stream(Digest digest, long offset, long maxLength, ChunkSink sink, Consumer<GetResult> callback) {
         if (admitRange(digest, offset, maxLength, callback)) {

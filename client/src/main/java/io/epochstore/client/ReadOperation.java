@@ -526,6 +526,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         if (response instanceof Content content) {
             if (query.isValid(content)) {
                 context.cacheHints.recordRead(query.digest(), content.cacheCount());
+                query.observeContent(content);
                 finish(new GetResult.Found(content.size(), content.payload()), peer);
                 return true;
             }

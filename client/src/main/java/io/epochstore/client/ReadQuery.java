@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface ReadQuery {
     /** What verifies the bytes of a {@link Range}. */
     enum Verifier {
-        /** The node, by a SHA-256. */
+        /** The node, by a tag or a SHA-256. */
         NODE_HASH,
+
+        /** The same on a hop with TLS, which needs no checksum. */
+        TRUSTED_NODE_HASH,
         /** The node, by its checksum. The caller hashes the whole blob. */
         NODE,
         /** The client, by the checksum that the node has stored. The range is a whole record. */
@@ -28,6 +31,9 @@ sealed interface ReadQuery {
     BlobRequest createRequest(long epoch, Peer target);
 
     boolean isValid(Content content);
+
+    /** Called with the valid answer that ends the read. */
+    default void observeContent(Content content) {}
 
     /** Returns the most content that the answer can have if it travels on the bulk connection, and otherwise 0. */
     default int getBulkBytes() {
@@ -57,19 +63,26 @@ sealed interface ReadQuery {
     }
 
     /**
-     * The first chunk of a blob that the caller hashes as a whole, if it is large.
+     * The first {@code length} bytes of a blob that the caller hashes as a whole, if it is large and the node has not verified them.
      *
      * @param canRestart whether the caller can start again after a digest mismatch, and so needs no checksum
+     * @param onVerified null unless the caller {@linkplain Read#trustsNode trusts the node}. Runs before the result of a verified answer
      */
-    record FirstChunk(Digest digest, boolean canRestart) implements ReadQuery {
+    record FirstChunk(
+            Digest digest,
+            int length,
+            boolean canRestart,
+            @Nullable Runnable onVerified) implements ReadQuery {
         @Override
         public BlobRequest createRequest(long epoch, Peer target) {
-            return new Read(epoch, digest, 0, Limits.CHUNK_BYTES, true);
+            // The reader cannot compare a part of a record with the stored checksum.
+            return new Read(epoch, digest, 0, length, length == Limits.CHUNK_BYTES, 0, onVerified != null)
+                    .withTrust(onVerified != null);
         }
 
         @Override
         public int getBulkBytes() {
-            return Limits.CHUNK_BYTES;
+            return length;
         }
 
         @Override
@@ -79,8 +92,15 @@ sealed interface ReadQuery {
                 return content.isWholeBlob(digest);
             }
             return size <= Limits.MAX_BLOB_BYTES
-                    && content.payload().getLength() == Math.min(size, Limits.CHUNK_BYTES)
-                    && (canRestart || size <= Limits.CHUNK_BYTES || matchesStoredChecksum(content));
+                    && content.payload().getLength() == Math.min(size, length)
+                    && (canRestart || size <= length || matchesStoredChecksum(content));
+        }
+
+        @Override
+        public void observeContent(Content content) {
+            if (onVerified != null && content.isVerified()) {
+                onVerified.run();
+            }
         }
     }
 
@@ -111,8 +131,8 @@ sealed interface ReadQuery {
             @Nullable Peer verifiedPeer) implements ReadQuery {
         @Override
         public BlobRequest createRequest(long epoch, Peer target) {
-            if (verifier == Verifier.NODE_HASH) {
-                return new Read(epoch, digest, offset, length);
+            if (verifier == Verifier.NODE_HASH || verifier == Verifier.TRUSTED_NODE_HASH) {
+                return new Read(epoch, digest, offset, length).withTrust(verifier == Verifier.TRUSTED_NODE_HASH);
             }
             boolean isVerifiedByReader = verifier != Verifier.NODE || target.equals(verifiedPeer);
             return new Read(epoch, digest, offset, length, isVerifiedByReader, 0, true);

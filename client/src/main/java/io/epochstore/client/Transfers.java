@@ -18,6 +18,10 @@ final class Transfers {
         ReadOperation.startRead(context, new ReadQuery.Size(digest), null, (result, _) -> callback.accept(result));
     }
 
+    void readInline(Digest digest, Consumer<GetResult> callback) {
+        ReadOperation.startRead(context, new ReadQuery.Inline(digest), null, (result, _) -> callback.accept(result));
+    }
+
     /** Reads a range into one array. A whole small blob needs neither a sink nor a {@link Download}. */
     void readBytes(Digest digest, long offset, long maxLength, Consumer<GetResult> callback) {
         if (context.sizePredictor.expectsLargeBlob()) {

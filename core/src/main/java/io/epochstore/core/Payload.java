@@ -1,8 +1,10 @@
 package io.epochstore.core;
 
+import io.epochstore.core.message.DeferredRead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A payload that is passed to a method or a callback, also inside a message, is borrowed until that call returns. Whoever
  * needs it for longer calls {@link #retain}, and later {@link #release} on the same object. Whoever allocates one releases it.
  *
- * <p>Large content is in pooled buffers or in a {@link FileRange}. Small content is in an array, for which one copy costs
+ * <p>Large content is in pooled buffers, a {@link FileRange} or a {@link DeferredRead}. Small content is in an array, for which one copy costs
  * less than a reference count, so that both calls do nothing.
  */
 public final class Payload {
@@ -35,11 +37,23 @@ public final class Payload {
 
     private @Nullable FileRange range;
     private @Nullable SealedRange sealedRange;
+    private @Nullable DeferredRead deferredRead;
+
+    /** Not null if the content is not in memory. */
+    private @Nullable ReferenceCounted fileReferences;
 
     /** Creates a payload that can only be loaded, or sent to a {@link FileRange.Sink}. */
     public Payload(FileRange range) {
         this.range = range;
+        fileReferences = range.channelReferences();
         length = range.length();
+    }
+
+    /** Creates the payload of an answer that its transport must replace with the result of {@code deferredRead}. */
+    public Payload(DeferredRead deferredRead) {
+        this.deferredRead = deferredRead;
+        fileReferences = deferredRead.getReferences();
+        length = deferredRead.getLength();
     }
 
     public Payload(byte[] array) {
@@ -68,6 +82,10 @@ public final class Payload {
 
     public @Nullable SealedRange findSealedRange() {
         return sealedRange;
+    }
+
+    public @Nullable DeferredRead findDeferredRead() {
+        return deferredRead;
     }
 
     public int getLength() {
@@ -207,7 +225,9 @@ public final class Payload {
     public void writeTo(ByteBuf output) {
         if (range != null) {
             ((FileRange.Sink) output).writeRange(range);
+            return;
         }
+        checkInMemory();
         if (array != null) {
             output.writeBytes(array);
         }
@@ -218,16 +238,16 @@ public final class Payload {
 
     public Payload retain() {
         buffers.forEach(ByteBuf::retain);
-        if (range != null) {
-            range.channelReferences().retain();
+        if (fileReferences != null) {
+            fileReferences.retain();
         }
         return this;
     }
 
     public void release() {
         buffers.forEach(ByteBuf::release);
-        if (range != null) {
-            range.channelReferences().release();
+        if (fileReferences != null) {
+            fileReferences.release();
         }
     }
 
@@ -252,8 +272,8 @@ public final class Payload {
     }
 
     private void checkInMemory() {
-        if (range != null) {
-            throw new IllegalStateException("the payload is a file range");
+        if (fileReferences != null) {
+            throw new IllegalStateException("the payload is in a file, expected one in memory");
         }
     }
 }

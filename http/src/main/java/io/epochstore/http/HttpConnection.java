@@ -69,6 +69,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** A completed exchange whose request is handled again once the connection has moved. */
     private @Nullable HttpExchange movingExchange;
 
+    /** Continues that request, or null to route it again. */
+    private @Nullable HttpHandler movingHandler;
+
     private @Nullable BodyConsumer bodyConsumer;
     private boolean isBodyPending;
     private boolean isBodyPaused;
@@ -208,11 +211,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** See {@link HttpExchange#moveToBulkLoop}. */
-    boolean moveToBulkLoop() {
+    boolean moveToBulkLoop(@Nullable HttpHandler continuation) {
         if (!assignment.assignBulkLoop()) {
             return false;
         }
         movingExchange = exchange;
+        movingHandler = continuation;
         completeExchange();
         recordProgress();
         return true;
@@ -395,8 +399,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             loop = assignment.getTargetLoop();
             joinLoop();
             HttpExchange movedExchange = movingExchange;
+            HttpHandler continuation = movingHandler;
             movingExchange = null;
-            if (movedExchange != null) {
+            movingHandler = null;
+            if (movedExchange != null && continuation != null) {
+                exchange = movedExchange.copyToLoop(loop);
+                queueExchange(exchange, continuation);
+            } else if (movedExchange != null) {
                 submitExchange(movedExchange.copyToLoop(loop));
             }
             advance();
@@ -481,11 +490,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (route.isControl() || (isBodyPending && loop.getQueue().isBypassedByUploads())) {
             route.serveExchange(newExchange);
         } else {
-            newExchange.runGuarded(() -> {
-                queueEntry = new PendingRequest(this, newExchange, route, loop.getBudget());
-                loop.getQueue().submitRequest(queueEntry);
-            });
+            queueExchange(newExchange, route::serveExchange);
         }
+    }
+
+    private void queueExchange(HttpExchange newExchange, HttpHandler handler) {
+        newExchange.runGuarded(() -> {
+            queueEntry = new PendingRequest(this, newExchange, handler, loop.getBudget());
+            loop.getQueue().submitRequest(queueEntry);
+        });
     }
 
     private void deliverContent(HttpContent content) {

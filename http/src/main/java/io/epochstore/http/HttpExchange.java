@@ -43,7 +43,7 @@ public final class HttpExchange {
     private final RequestTarget target;
     private final long contentLength;
     private final long startNanos;
-    private final ResponseHead responseHead = new ResponseHead();
+    private final ResponseHead responseHead;
     private final List<Runnable> completionListeners = new ArrayList<>(1);
     private Runnable releaseListener = () -> {};
     private @Nullable Route route;
@@ -56,10 +56,16 @@ public final class HttpExchange {
     private int holderCount = 1;
 
     HttpExchange(HttpConnection connection, ServerLoop loop, HttpRequest request) {
-        this(connection, loop, request, loop.getEventLoop().ticker().nanoTime());
+        this(connection, loop, request, loop.getEventLoop().ticker().nanoTime(), new ResponseHead());
     }
 
-    private HttpExchange(HttpConnection connection, ServerLoop loop, HttpRequest request, long startNanos) {
+    private HttpExchange(
+            HttpConnection connection,
+            ServerLoop loop,
+            HttpRequest request,
+            long startNanos,
+            ResponseHead responseHead) {
+        this.responseHead = responseHead;
         this.connection = connection;
         this.loop = loop;
         this.request = request;
@@ -178,7 +184,15 @@ public final class HttpExchange {
      *     false if this is a bulk worker already, or the server has none
      */
     public boolean moveToBulkLoop() {
-        return isComplete || connection.moveToBulkLoop();
+        return isComplete || connection.moveToBulkLoop(null);
+    }
+
+    /**
+     * As {@link #moveToBulkLoop()}, for a request without a body. Instead of the route, {@code continuation} gets the new exchange,
+     * which has the response headers of this one.
+     */
+    public boolean moveToBulkLoop(HttpHandler continuation) {
+        return isComplete || connection.moveToBulkLoop(continuation);
     }
 
     /** Reads the request body of a streaming route into memory, for {@link #getBody}, and then calls {@code handler}. */
@@ -353,7 +367,7 @@ public final class HttpExchange {
         return account != null;
     }
 
-    EventLoop getEventLoop() {
+    public EventLoop getEventLoop() {
         return loop.getEventLoop();
     }
 
@@ -363,7 +377,7 @@ public final class HttpExchange {
     }
 
     HttpExchange copyToLoop(ServerLoop newLoop) {
-        return new HttpExchange(connection, newLoop, request, startNanos);
+        return new HttpExchange(connection, newLoop, request, startNanos, responseHead);
     }
 
     HttpRequest getRequest() {

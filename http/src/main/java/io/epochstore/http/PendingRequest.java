@@ -13,17 +13,17 @@ final class PendingRequest implements RequestQueue.Entry {
 
     private final HttpConnection connection;
     private final HttpExchange exchange;
-    private final Route route;
+    private final HttpHandler handler;
     private final MemoryBudget budget;
     private final long arrivalNanos;
     private final long deadlineNanos;
 
     /** Throws {@link HttpException} if the request's timeout is malformed. */
-    PendingRequest(HttpConnection connection, HttpExchange exchange, Route route, MemoryBudget budget) {
+    PendingRequest(HttpConnection connection, HttpExchange exchange, HttpHandler handler, MemoryBudget budget) {
         this.budget = budget;
         this.connection = connection;
         this.exchange = exchange;
-        this.route = route;
+        this.handler = handler;
         arrivalNanos = exchange.getStartNanos();
         deadlineNanos = arrivalNanos + parseTimeoutNanos(exchange.findHeader(TIMEOUT_HEADER));
     }
@@ -48,7 +48,7 @@ final class PendingRequest implements RequestQueue.Entry {
         if (budget.isOvercommitted()) {
             refuse(HttpException.createOverloaded("the server's memory is in use; retry"));
         } else if (!exchange.isComplete()) {
-            route.serveExchange(exchange);
+            exchange.runGuarded(() -> handler.handleExchange(exchange));
         }
     }
 

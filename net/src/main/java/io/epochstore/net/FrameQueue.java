@@ -68,6 +68,11 @@ final class FrameQueue {
         return Integer.BYTES + frameBytes;
     }
 
+    void addDeferredFrame(DeferredFrame frame) {
+        closeSharedBuffer();
+        parts.addLast(frame);
+    }
+
     /** Moves all frames of {@code source} to the end of this queue, and returns their size. */
     long moveFramesFrom(FrameQueue source) {
         closeSharedBuffer();
@@ -76,7 +81,7 @@ final class FrameQueue {
         return source.clear();
     }
 
-    /** Removes the next bytes, as a direct buffer or a file region that the caller must release. The queue is not empty. */
+    /** Removes the next bytes, as a direct buffer, a file region or a deferred frame that the caller must release. The queue is not empty. */
     ReferenceCounted removeBuffer() {
         if (parts.isEmpty() || !isOnHeap(parts.getFirst())) {
             return removePart();
@@ -114,7 +119,11 @@ final class FrameQueue {
     }
 
     static int countBytes(ReferenceCounted part) {
-        return part instanceof ByteBuf buffer ? buffer.readableBytes() : (int) ((FileRegion) part).count();
+        return switch (part) {
+            case ByteBuf buffer -> buffer.readableBytes();
+            case DeferredFrame frame -> frame.getContentBytes();
+            default -> (int) ((FileRegion) part).count();
+        };
     }
 
     private static boolean isOnHeap(ReferenceCounted part) {

@@ -178,6 +178,17 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         return true;
     }
 
+    /** Takes over {@code frame}. The connection has TLS. */
+    final void writeDeferredFrame(DeferredFrame frame) {
+        if (isClosed) {
+            frame.release();
+            return;
+        }
+        output.addDeferredFrame(frame);
+        scheduleFlush();
+        addUnsentBytes(frame.getContentBytes());
+    }
+
     /** Queues the frames of {@code source}, which is then empty. */
     final void writeFrames(FrameQueue source) {
         scheduleFlush();

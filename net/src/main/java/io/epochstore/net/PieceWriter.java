@@ -1,20 +1,21 @@
 package io.epochstore.net;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.process.ThreadPriority;
-import io.netty.channel.ChannelFuture;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Passes file ranges to a TLS handler. A range is read, encrypted and sent before the next one is read, so a slow receiver holds
- * only one in memory. Its pieces leave in one system call, which wakes the receiver less often. See {@code
+ * Passes bulk content to a TLS handler. A {@link DeferredFrame} is read, encrypted and sent before the next one is read, so a slow
+ * receiver holds only one in memory. The pieces of a chunk leave in one system call, which wakes the receiver less often. See {@code
  * journal/large-blob-cpu.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -24,15 +25,16 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
 
     private record PendingWrite(Object message, ChannelPromise promise) {}
 
-    /** The first range that has not been read, and all later messages. */
+    /** The first deferred frame that has not been read, and all later messages. */
     private final Deque<PendingWrite> queue = new ArrayDeque<>();
 
     private boolean isWriting;
+    private boolean hasUnflushedPieces;
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        if (queue.isEmpty() && !(message instanceof RangeRegion)) {
-            context.write(message, promise);
+        if (queue.isEmpty() && !(message instanceof DeferredFrame)) {
+            writePieces(context, message, promise);
         } else {
             queue.addLast(new PendingWrite(message, promise));
         }
@@ -53,47 +55,65 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
     private void writeQueue(ChannelHandlerContext context) {
         isWriting = true;
         while (!queue.isEmpty()) {
-            if (queue.getFirst().message instanceof RangeRegion region) {
-                ChannelFuture sent = writeRange(context, region);
+            PendingWrite write = queue.removeFirst();
+            if (write.message instanceof DeferredFrame frame) {
+                ChannelPromise sent = write.promise.unvoid();
+                writeFrame(context, frame, sent);
                 if (!sent.isSuccess()) {
                     sent.addListener(_ -> resumeWriting(context, sent));
                     return;
                 }
             } else {
-                PendingWrite write = queue.removeFirst();
-                context.write(write.message, write.promise);
+                writePieces(context, write.message, write.promise);
             }
         }
         isWriting = false;
-        context.flush();
+        flushPieces(context);
     }
 
-    private ChannelFuture writeRange(ChannelHandlerContext context, RangeRegion region) {
-        ChannelPromise promise = queue.getFirst().promise.unvoid();
-        int length = region.range.length();
-        int offset = 0;
-        try {
-            for (; length - offset > PIECE_BYTES; offset += PIECE_BYTES) {
-                ThreadPriority.yieldCpu();
-                context.write(region.range.readBytes(offset, PIECE_BYTES));
-            }
-            context.write(region.range.readBytes(offset, length - offset), promise);
-        } catch (IOException e) {
-            return context.newFailedFuture(e);
-        }
-        queue.removeFirst();
-        region.release();
+    private void writeFrame(ChannelHandlerContext context, DeferredFrame frame, ChannelPromise promise) {
         ThreadPriority.yieldCpu();
-        BulkFlush.flushWrites(context, context.pipeline().get(SslHandler.class));
-        return promise;
+        try {
+            frame.writeBuffers(buffer -> writePieces(context, buffer, context.newPromise()));
+        } catch (RuntimeException | Error e) {
+            promise.tryFailure(e);
+            context.fireExceptionCaught(e);
+            return;
+        } finally {
+            frame.release();
+        }
+        context.write(Unpooled.EMPTY_BUFFER, promise);
+        flushPieces(context);
     }
 
-    private void resumeWriting(ChannelHandlerContext context, ChannelFuture sent) {
+    private void writePieces(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        if (message instanceof ByteBuf buffer
+                && buffer.isDirect()
+                && buffer.readableBytes() > Limits.MAX_INLINE_BYTES) {
+            hasUnflushedPieces = true;
+            while (buffer.readableBytes() > PIECE_BYTES) {
+                context.write(buffer.readRetainedSlice(PIECE_BYTES));
+            }
+        }
+        context.write(message, promise);
+    }
+
+    private void flushPieces(ChannelHandlerContext context) {
+        if (hasUnflushedPieces) {
+            hasUnflushedPieces = false;
+            ThreadPriority.yieldCpu();
+            BulkFlush.flushWrites(context, context.pipeline().get(SslHandler.class));
+        } else {
+            context.flush();
+        }
+    }
+
+    private void resumeWriting(ChannelHandlerContext context, ChannelPromise sent) {
         if (sent.isSuccess()) {
             // The channel completes a write inside its flush, where it ignores another flush.
             context.executor().execute(() -> writeQueue(context));
         } else {
-            // The receiver would take later bytes for the rest of the range.
+            // The receiver would take later bytes for the rest of the frame.
             context.close();
             failQueue(sent.cause());
         }

@@ -5,7 +5,7 @@ import io.netty.channel.DefaultFileRegion;
 
 /** A {@link FileRange} on its way to a socket, which keeps the shared file open and does not close it. */
 public final class RangeRegion extends DefaultFileRegion {
-    final FileRange range;
+    private final FileRange range;
 
     public RangeRegion(FileRange range) {
         super(range.channel(), range.position(), range.length());

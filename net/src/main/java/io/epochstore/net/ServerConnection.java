@@ -9,6 +9,7 @@ import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.VersionException;
 import io.epochstore.core.message.ClientIdentity;
+import io.epochstore.core.message.DeferredRead;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -236,6 +237,13 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     @Override
     public void sendResponse(long requestId, Response response) {
+        DeferredRead read =
+                response instanceof Response.Content content ? content.payload().findDeferredRead() : null;
+        if (read != null) {
+            Runnable repetition = () -> read.repeatRead(answer -> sendResponse(requestId, answer));
+            writeDeferredFrame(new DeferredFrame(requestId, responseCodec, read, () -> loop.execute(repetition)));
+            return;
+        }
         try {
             if (!writeFrame(requestId, responseCodec, response, Limits.MAX_RESPONSE_FRAME_BYTES)) {
                 String message = "the response exceeds %d bytes".formatted(Limits.MAX_RESPONSE_FRAME_BYTES);

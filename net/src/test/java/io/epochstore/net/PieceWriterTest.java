@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.epochstore.core.FileRange;
+import io.epochstore.core.message.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,27 +17,22 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class PieceWriterTest {
-    private static final int FILE_BYTES = 2 * PieceWriter.PIECE_BYTES + 100;
+    private static final int CONTENT_BYTES = 2 * PieceWriter.PIECE_BYTES + 100;
 
-    private final byte[] content = new byte[FILE_BYTES];
+    private final byte[] content = new byte[CONTENT_BYTES];
     private final ByteBuf fileReferences = Unpooled.buffer(1);
     private final ByteArrayOutputStream sentBytes = new ByteArrayOutputStream();
     private final Deque<ChannelPromise> unfinishedWrites = new ArrayDeque<>();
     private final EmbeddedChannel channel = new EmbeddedChannel(new FullSocket(), new PieceWriter());
-    private FileChannel file;
+    private int fallbackCount;
 
     /** Records each write, and leaves it unfinished. */
     private final class FullSocket extends ChannelOutboundHandlerAdapter {
@@ -50,57 +45,67 @@ class PieceWriterTest {
     }
 
     @BeforeEach
-    void createFile(@TempDir Path directory) throws IOException {
+    void createContent() {
         new Random(1).nextBytes(content);
-        file = FileChannel.open(Files.write(directory.resolve("segment"), content));
     }
 
     @AfterEach
-    void checkReferences() throws IOException {
-        file.close();
+    void checkReferences() {
         assertTrue(fileReferences.release());
     }
 
     @Test
-    void readsOneRangeAtATimeAndKeepsTheOrder() {
-        ChannelFuture range = writeRange(0, FILE_BYTES - 20);
-        ChannelFuture buffer = channel.writeAndFlush(Unpooled.wrappedBuffer(content, FILE_BYTES - 20, 10));
-        ChannelFuture lastRange = writeRange(FILE_BYTES - 10, 10);
-        assertEquals(FILE_BYTES - 10, sentBytes.size());
-        assertFalse(range.isDone());
+    void readsOneFrameAtATimeAndKeepsTheOrder() {
+        ChannelFuture frame = writeFrame(1, true);
+        int frameBytes = sentBytes.size();
+        ChannelFuture buffer = channel.writeAndFlush(Unpooled.buffer().writeInt(7));
+        ChannelFuture lastFrame = writeFrame(2, true);
 
+        assertEquals(frameBytes + Integer.BYTES, sentBytes.size());
+        assertFalse(frame.isDone());
         finishWrites();
-
-        assertArrayEquals(content, sentBytes.toByteArray());
-        assertTrue(range.isSuccess() && buffer.isSuccess() && lastRange.isSuccess());
+        ByteBuf input = Unpooled.wrappedBuffer(sentBytes.toByteArray());
+        assertNextFrame(input, 1);
+        assertEquals(7, input.readInt());
+        assertNextFrame(input, 2);
+        assertTrue(frame.isSuccess() && buffer.isSuccess() && lastFrame.isSuccess());
     }
 
     @Test
-    void closesTheChannelIfTheFileEndsWithinARange() {
-        ChannelFuture range = writeRange(0, FILE_BYTES + 1);
-        ChannelFuture nextRange = writeRange(0, 10);
-
+    void sendsNoByteOfAFrameWhoseReadFails() {
+        ChannelFuture frame = writeFrame(1, false);
+        ChannelFuture nextFrame = writeFrame(2, true);
         finishWrites();
 
-        assertFalse(channel.isOpen());
-        assertEquals(2 * PieceWriter.PIECE_BYTES, sentBytes.size());
-        assertNotNull(range.cause());
-        assertNotNull(nextRange.cause());
+        ByteBuf input = Unpooled.wrappedBuffer(sentBytes.toByteArray());
+        assertNextFrame(input, 2);
+        assertFalse(input.isReadable());
+        assertEquals(1, fallbackCount);
+        assertTrue(frame.isSuccess() && nextFrame.isSuccess());
     }
 
     @Test
     void failsTheQueuedWritesOfAClosedChannel() {
-        ChannelFuture sentRange = writeRange(0, 10);
-        ChannelFuture range = writeRange(0, FILE_BYTES);
-        assertFalse(sentRange.isDone());
-
+        ChannelFuture sentFrame = writeFrame(1, true);
+        ChannelFuture frame = writeFrame(2, true);
+        assertFalse(sentFrame.isDone());
         channel.finishAndReleaseAll();
 
-        assertNotNull(range.cause());
+        assertNotNull(frame.cause());
     }
 
-    private ChannelFuture writeRange(long position, int length) {
-        return channel.writeAndFlush(new RangeRegion(new FileRange(file, fileReferences, position, length, null)));
+    private ChannelFuture writeFrame(long requestId, boolean isCached) {
+        return channel.writeAndFlush(new DeferredFrame(
+                requestId,
+                Response.CODEC,
+                new FakeDeferredRead(content, isCached, fileReferences),
+                () -> fallbackCount++));
+    }
+
+    private void assertNextFrame(ByteBuf input, long expectedRequestId) {
+        ByteBuf frame = input.readSlice(input.readInt());
+        assertEquals(expectedRequestId, frame.readLong());
+        assertArrayEquals(content, ((Response.Content) Response.CODEC.decode(frame)).bytes());
     }
 
     private void finishWrites() {

@@ -10,7 +10,6 @@ import static io.epochstore.net.RpcFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.codec.NestedValue;
@@ -45,7 +44,6 @@ import io.epochstore.net.security.TokenAuthorizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -106,22 +104,22 @@ class SecurityTest {
         assertFailure(callWithToken("unknown", chunk), ErrorCode.UNAUTHORIZED, "token");
     }
 
-    @Test
-    void encryptsAFileRange() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void completesOrRepeatsADeferredRead(boolean isCached) throws IOException {
         byte[] content = new byte[Limits.CHUNK_BYTES];
         new Random(1).nextBytes(content);
         ByteBuf references = Unpooled.buffer();
-        try (FileChannel channel = FileChannel.open(Files.write(directory.resolve("segment"), content))) {
-            var range = new FileRange(channel, references, 0, content.length, new Payload(content).computeChecksum());
-            server = fixture.startServer(
-                    createConfig(CLUSTER_ID, 0, credentials),
-                    (_, responder) -> responder.accept(new Content(1, content.length, new Payload(range))));
+        var payload = new Payload(new FakeDeferredRead(content, isCached, references));
+        server = fixture.startServer(
+                createConfig(CLUSTER_ID, 0, credentials),
+                (_, responder) -> responder.accept(new Content(0, content.length, payload)));
 
-            Response response = callWithToken("reader", new Read(1, DIGEST, 0, content.length));
+        var response = (Content) callWithToken("reader", new Read(1, DIGEST, 0, content.length));
 
-            assertThat(((Content) response).bytes()).isEqualTo(content);
-            waitUntil(() -> references.refCnt() == 1);
-        }
+        assertThat(response.bytes()).isEqualTo(content);
+        assertThat(response.epoch()).isEqualTo(isCached ? 1 : 2);
+        waitUntil(() -> references.refCnt() == 1);
     }
 
     @Test

@@ -5,8 +5,11 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.PositionalReader;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.format.RecordType;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,21 +33,23 @@ final class BlobReader {
      * What a read on the pool returns.
      *
      * @param found null if the copy failed verification
-     * @param openedSegment the segment file that the read had to open
+     * @param openedFile the file that the read had to open, if it stays open
      */
     private record Outcome(
-            ReadResult.@Nullable Found found, @Nullable DiskFile openedSegment) {}
+            ReadResult.@Nullable Found found, @Nullable DiskFile openedFile) {}
 
     private final StoreContext context;
-    private final SegmentHandles handles;
+    private final FileHandles handles;
     private final BlobVerifier verifier;
     private final ChunkHashDeriver deriver;
     private final ReadWatchdog watchdog;
     private final QueueShedder shedder = new QueueShedder(TARGET_DELAY_NANOS);
+    private final BlockTags blockTags = new BlockTags();
     private long queuedBytes;
-    private volatile boolean usesVerifiedRanges;
+    private volatile boolean usesFileRanges;
+    private volatile boolean offersCachedReads;
 
-    BlobReader(StoreContext context, SegmentHandles handles, BlobVerifier verifier, ReadWatchdog watchdog) {
+    BlobReader(StoreContext context, FileHandles handles, BlobVerifier verifier, ReadWatchdog watchdog) {
         this.context = context;
         this.handles = handles;
         this.verifier = verifier;
@@ -53,7 +58,31 @@ final class BlobReader {
     }
 
     void enableFileRanges() {
-        usesVerifiedRanges = true;
+        usesFileRanges = true;
+    }
+
+    void enableCachedReads() {
+        offersCachedReads = true;
+    }
+
+    @Nullable
+    CachedRead findCachedRead(Digest digest, long offset, int maxLength, ReadCheck check) {
+        Copy copy = offersCachedReads && maxLength > Limits.MAX_INLINE_BYTES
+                ? context.index().findCopy(digest)
+                : null;
+        if (copy == null
+                || copy.size() - offset <= Limits.MAX_INLINE_BYTES
+                || context.index().isDamaged(copy)) {
+            return null;
+        }
+        var read = new RangeRead(copy, offset, (int) Math.min(copy.size() - offset, maxLength), check);
+        // A SHA-256 would hold the socket's thread for several times as long as a tag.
+        boolean needsHash = check.usesTags()
+                && (copy.hasOwnFile() ? findHashes(read) != null : copy.type() != RecordType.TAGGED_BLOB);
+        FileHandles.Handle handle = needsHash ? null : handles.findHandle(copy);
+        return handle == null || !read.isCachedRecordPart(handle.file)
+                ? null
+                : new CachedRead(read, handle, file -> readContent(file, read, (_, _) -> false));
     }
 
     void readBlob(Digest digest, long offset, int maxLength, ReadCheck check, Consumer<ReadResult> callback) {
@@ -72,8 +101,8 @@ final class BlobReader {
 
     /** Returns the content if the blob is small, cached and intact. Does not block. */
     private byte @Nullable [] readCachedBlob(Copy copy) {
-        DiskFile file = copy.size() > MAX_INLINE_READ_BYTES ? null : handles.findFile(copy.segmentId());
-        RecordFormat.Content content = file == null ? null : context.format().readCachedBlob(file, copy);
+        FileHandles.Handle handle = copy.size() > MAX_INLINE_READ_BYTES ? null : handles.findHandle(copy);
+        RecordFormat.Content content = handle == null ? null : context.format().readCachedBlob(handle.file, copy);
         return content == null ? null : content.bytes();
     }
 
@@ -93,8 +122,8 @@ final class BlobReader {
         long recordBytes = read.shouldVerify() ? Math.min(copy.size(), Limits.CHUNK_BYTES) : 0;
         long charge = Math.max(Math.max(read.length(), recordBytes), MIN_QUEUED_BYTES);
         queuedBytes += charge;
-        SegmentHandles.Handle handle = handles.acquireHandle(copy.segmentId());
-        ChunkHashes hashes = read.check() == ReadCheck.HASH ? deriver.findHashes(copy.digest()) : null;
+        FileHandles.Handle handle = ReferenceCountUtil.retain(handles.findHandle(copy));
+        ChunkHashes hashes = findHashes(read);
         Object watchdogKey = watchdog.recordSubmission(read);
         Runnable release = () -> {
             watchdog.recordCompletion(watchdogKey);
@@ -140,16 +169,16 @@ final class BlobReader {
 
     private void readCopy(Copy copy, long offset, int length, ReadCheck check, Consumer<ReadResult> callback) {
         RangeRead read = new RangeRead(copy, offset, length, check);
-        if (check == ReadCheck.NONE && tryLendFileRange(read, callback)) {
+        if (check == ReadCheck.NONE && usesFileRanges && tryLendFileRange(read, callback)) {
             return;
         }
-        if (check == ReadCheck.HASH && length > 0) {
+        if (check.usesTags() && length > 0) {
             readOnPool(read, false, callback);
             return;
         }
         byte[] bytes = length == 0 ? new byte[0] : readCachedBlob(copy);
         if (bytes == null) {
-            readOnPool(read, usesVerifiedRanges || !read.shouldVerify(), callback);
+            readOnPool(read, usesFileRanges, callback);
         } else {
             Payload content = new Payload(RangeRead.sliceBytes(bytes, (int) offset, length));
             callback.accept(new ReadResult.Found(copy.size(), null, content));
@@ -158,8 +187,8 @@ final class BlobReader {
 
     /** Answers on the loop if the segment is open and the bytes are cached, since that touches none of them. */
     private boolean tryLendFileRange(RangeRead read, Consumer<ReadResult> callback) {
-        DiskFile file = handles.findFile(read.copy().segmentId());
-        ReadResult.Found found = file == null ? null : read.findFileRange(context.format(), file);
+        FileHandles.Handle handle = handles.findHandle(read.copy());
+        ReadResult.Found found = handle == null ? null : read.findFileRange(context.format(), handle.file);
         if (found != null) {
             lendResult(found, callback);
         }
@@ -168,12 +197,12 @@ final class BlobReader {
 
     private void completeRead(
             RangeRead read, @Nullable ChunkHashes hashes, Outcome outcome, Consumer<ReadResult> callback) {
-        if (outcome.openedSegment() != null) {
-            handles.adoptFile(read.copy().segmentId(), outcome.openedSegment());
+        if (outcome.openedFile() != null) {
+            handles.adoptFile(read.copy(), outcome.openedFile());
         }
         if (outcome.found() != null) {
             lendResult(outcome.found(), callback);
-        } else if (read.check() == ReadCheck.HASH && read.copy().hasOwnFile() && hashes == null) {
+        } else if (read.check().usesTags() && read.copy().hasOwnFile() && hashes == null) {
             // The tag and the saved hash may be missing or wrong, so only the digest can tell whether the copy is
             // damaged.
             deriver.deriveHashes(read.copy(), miss -> {
@@ -219,7 +248,7 @@ final class BlobReader {
         DiskFile retainedFile = null;
         try {
             ReadResult.Found found = readRange(file, read, hashes, allowsFileRange);
-            retainedFile = read.copy().hasOwnFile() ? null : file;
+            retainedFile = offersCachedReads || !read.copy().hasOwnFile() ? file : null;
             return new Outcome(found, retainedFile);
         } finally {
             if (retainedFile == null) {
@@ -230,15 +259,26 @@ final class BlobReader {
 
     private ReadResult.@Nullable Found readRange(
             DiskFile file, RangeRead read, @Nullable ChunkHashes hashes, boolean allowsFileRange) throws IOException {
-        if (read.check() == ReadCheck.HASH) {
-            return read.readMatchingContent(
-                    context.format(), file, context.version().findTagKey(), createMatcher(read.copy(), hashes));
-        }
+
         ReadResult.Found range = allowsFileRange ? read.findFileRange(context.format(), file) : null;
-        return range != null ? range : read.readContent(context.format(), file);
+        return range != null ? range : readContent(file, read, createMatcher(read.copy(), hashes));
+    }
+
+    /** May be called on any thread. */
+    private ReadResult.@Nullable Found readContent(
+            PositionalReader file, RangeRead read, RangeRead.ChunkMatcher matcher) throws IOException {
+        return read.check().usesTags()
+                ? read.readMatchingContent(
+                        context.format(), file, context.version().findTagKey(), blockTags, matcher)
+                : read.readContent(context.format(), file);
+    }
+
+    private @Nullable ChunkHashes findHashes(RangeRead read) {
+        return read.check().usesTags() ? deriver.findHashes(read.copy().digest()) : null;
     }
 
     private RangeRead.ChunkMatcher createMatcher(Copy copy, @Nullable ChunkHashes hashes) {
+
         if (!copy.hasOwnFile()) {
             return (_, content) -> Digest.compute(content).equals(copy.digest());
         }

@@ -104,24 +104,19 @@ public interface BlobStore {
     long getBlobSize(Digest digest);
 
     /**
-     * Reads up to {@code maxLength} bytes from {@code offset}, and verifies their checksum. A damaged copy is served only if
+     * Reads up to {@code maxLength} bytes from {@code offset}, and verifies them by {@code check}. A damaged copy is served only if
      * it passes a verification first.
      */
-    void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+    void readRange(Digest digest, long offset, int maxLength, ReadCheck check, Consumer<ReadResult> callback);
 
-    /**
-     * As {@link #readBlob}, for a reader that does not compare the bytes with the digest, so the store verifies each chunk by its tag, or
-     * else by SHA-256. Without tags, the first such read of a large blob reads all of it, and answers {@link
-     * ReadResult.Miss#IN_PROGRESS} if that takes long.
-     */
-    void readHashedRange(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
+    /** Calls {@link #readRange} with {@link ReadCheck#CHECKSUM}. */
+    default void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
+        readRange(digest, offset, maxLength, ReadCheck.CHECKSUM, callback);
+    }
 
-    /** As {@link #readBlob}, for a reader that verifies the bytes itself. A copy with undetected damage is served. */
-    void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback);
-
-    /** Returns a reader that any thread may use, or null if the copy is absent, damaged or known to have no tags. */
+    /** Returns an alternative to {@link #readRange} if the bytes are many, within one chunk and in the page cache, or else null. */
     @Nullable
-    TaggedCopy findTaggedCopy(Digest digest);
+    CachedRead findCachedRead(Digest digest, long offset, int maxLength, ReadCheck check);
 
     /**
      * Reads the whole copy from the device, compares it with its tags or else with {@code digest}, and sets or clears its damage. Answers {@link

@@ -4,13 +4,17 @@ import io.epochstore.core.FileRange;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.PositionalReader;
+import io.epochstore.store.format.ChunkTag;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.format.RecordType;
 import io.epochstore.store.format.TagKey;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,7 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
     }
 
     /** Reads one whole record into memory. Blocks. Returns null if it fails its checksum. */
-    static ReadResult.@Nullable Found readRecord(RecordFormat format, DiskFile file, Copy copy, int chunkIndex)
+    static ReadResult.@Nullable Found readRecord(RecordFormat format, PositionalReader file, Copy copy, int chunkIndex)
             throws IOException {
         long offset = (long) chunkIndex * Limits.CHUNK_BYTES;
         return new RangeRead(copy, offset, RecordFormat.getChunkLength(copy.size(), chunkIndex), ReadCheck.CHECKSUM)
@@ -56,7 +60,7 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
     }
 
     /** Blocks. Returns null if the copy is corrupt. */
-    ReadResult.@Nullable Found readContent(RecordFormat format, DiskFile file) throws IOException {
+    ReadResult.@Nullable Found readContent(RecordFormat format, PositionalReader file) throws IOException {
         if (canReadInPlace() && (length > Limits.MAX_INLINE_BYTES || !shouldVerify())) {
             byte[] header = createHeaderBuffer();
             ByteBuf buffer = file.readToBuffer(getFilePosition(), header, length);
@@ -69,11 +73,24 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
         return bytes == null ? null : new ReadResult.Found(copy.size(), null, new Payload(bytes));
     }
 
-    /** As {@link #readContent}, and returns null also unless every chunk that the range overlaps matches its tag or satisfies {@code matcher}. */
+    /**
+     * As {@link #readContent}, and returns null also unless every chunk that the range overlaps matches its tag or satisfies {@code
+     * matcher}, as far as the check requires.
+     */
     ReadResult.@Nullable Found readMatchingContent(
-            RecordFormat format, DiskFile file, @Nullable TagKey tagKey, ChunkMatcher matcher) throws IOException {
+            RecordFormat format,
+            PositionalReader file,
+            @Nullable TagKey tagKey,
+            BlockTags blockTags,
+            ChunkMatcher matcher)
+            throws IOException {
         if (!isWithinRecord()) {
-            return joinMatchingParts(format, file, tagKey, matcher);
+            return joinMatchingParts(format, file, tagKey, blockTags, matcher);
+        }
+        boolean usesBlocks = !isWholeRecord() && getRecordLength() > BlockTags.BLOCK_BYTES;
+        Payload part = tagKey != null && usesBlocks ? readMatchingBlocks(file, tagKey, blockTags) : null;
+        if (part != null) {
+            return new ReadResult.Found(copy.size(), null, true, part);
         }
         ChunkRecord record = ChunkRecord.read(format, file, copy, getChunkIndex());
         if (record == null) {
@@ -81,18 +98,35 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
         }
         Payload content = record.content();
         try {
+            boolean needsProof = check == ReadCheck.HASH || record.header().type() != RecordType.CHUNK;
             if (!record.matchesTag(file, tagKey)
-                    && !(record.matchesChecksum() && matcher.matchesChunk(getChunkIndex(), content))) {
+                    && !(record.matchesChecksum() && (!needsProof || matcher.matchesChunk(getChunkIndex(), content)))) {
                 return null;
+            }
+            if (tagKey != null && usesBlocks && needsProof) {
+                blockTags.recordPartialRead(tagKey, copy.digest(), getChunkIndex(), content);
             }
             // The checksum lets the reader detect a change in transit.
             return isWholeRecord()
-                    ? new ReadResult.Found(copy.size(), record.header().contentChecksum(), content.retain())
+                    ? new ReadResult.Found(copy.size(), record.header().contentChecksum(), needsProof, content.retain())
                     : new ReadResult.Found(
-                            copy.size(), null, content.copyRange((int) (offset % Limits.CHUNK_BYTES), length));
+                            copy.size(),
+                            null,
+                            needsProof,
+                            content.copyRange((int) (offset % Limits.CHUNK_BYTES), length));
         } finally {
             content.release();
         }
+    }
+
+    /** Whether the page cache probably has the bytes, which are within one record. Safe on the loop. */
+    boolean isCachedRecordPart(DiskFile file) {
+        if (!isWithinRecord()) {
+            return false;
+        }
+        return shouldVerify()
+                ? file.isCached(getRecordPosition(), copy.type().getHeaderBytes() + getRecordLength())
+                : file.isCached(getFilePosition(), length);
     }
 
     static byte[] sliceBytes(byte[] bytes, int offset, int length) {
@@ -120,8 +154,12 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
         return new byte[isWholeRecord() ? copy.type().getHeaderBytes() : 0];
     }
 
+    private long getRecordPosition() {
+        return copy.offset() + RecordFormat.getChunkPosition(getChunkIndex());
+    }
+
     private long getFilePosition() {
-        long recordPosition = copy.offset() + RecordFormat.getChunkPosition(getChunkIndex());
+        long recordPosition = getRecordPosition();
         return isWholeRecord()
                 ? recordPosition
                 : recordPosition + copy.type().getHeaderBytes() + offset % Limits.CHUNK_BYTES;
@@ -140,7 +178,8 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
         return new ReadResult.Found(copy.size(), shouldVerify() ? null : header.contentChecksum(), content);
     }
 
-    private ReadResult.@Nullable Found copyFromPooledRecord(RecordFormat format, DiskFile file) throws IOException {
+    private ReadResult.@Nullable Found copyFromPooledRecord(RecordFormat format, PositionalReader file)
+            throws IOException {
         int start = (int) (offset % Limits.CHUNK_BYTES);
         ReadResult.Found record = readRecord(format, file, copy, getChunkIndex());
         if (record == null) {
@@ -153,24 +192,58 @@ record RangeRead(Copy copy, long offset, int length, ReadCheck check) {
         }
     }
 
+    /** Reads only the blocks that the range overlaps. Returns null if they have no tags, or do not match those. */
+    private @Nullable Payload readMatchingBlocks(PositionalReader file, TagKey tagKey, BlockTags blockTags)
+            throws IOException {
+        List<ChunkTag> tags = blockTags.findTags(copy.digest(), getChunkIndex());
+        if (tags.isEmpty()) {
+            return null;
+        }
+        int start = (int) (offset % Limits.CHUNK_BYTES);
+        int firstIndex = start / BlockTags.BLOCK_BYTES;
+        int endIndex = Math.ceilDiv(start + length, BlockTags.BLOCK_BYTES);
+        int skippedBytes = start % BlockTags.BLOCK_BYTES;
+        int byteCount = Math.min(endIndex * BlockTags.BLOCK_BYTES, getRecordLength()) - (start - skippedBytes);
+        Payload blocks =
+                ChunkRecord.wrapBuffer(file.readToBuffer(getFilePosition() - skippedBytes, new byte[0], byteCount));
+        try {
+            if (!BlockTags.computeTags(tagKey, copy.digest(), getChunkIndex(), firstIndex, blocks)
+                    .equals(tags.subList(firstIndex, endIndex))) {
+                return null;
+            }
+            return length == byteCount && length > Limits.MAX_INLINE_BYTES
+                    ? blocks.retain()
+                    : blocks.copyRange(skippedBytes, length);
+        } finally {
+            blocks.release();
+        }
+    }
+
     private ReadResult.@Nullable Found joinMatchingParts(
-            RecordFormat format, DiskFile file, @Nullable TagKey tagKey, ChunkMatcher matcher) throws IOException {
+            RecordFormat format,
+            PositionalReader file,
+            @Nullable TagKey tagKey,
+            BlockTags blockTags,
+            ChunkMatcher matcher)
+            throws IOException {
         ByteBuffer range = ByteBuffer.allocate(length);
+        boolean isVerified = true;
         while (range.hasRemaining()) {
             long partOffset = offset + range.position();
             int partLength = (int) Math.min(range.remaining(), Limits.CHUNK_BYTES - partOffset % Limits.CHUNK_BYTES);
             ReadResult.Found part = new RangeRead(copy, partOffset, partLength, check)
-                    .readMatchingContent(format, file, tagKey, matcher);
+                    .readMatchingContent(format, file, tagKey, blockTags, matcher);
             if (part == null) {
                 return null;
             }
+            isVerified &= part.isVerified();
             part.payload().forEachPart(range::put);
             part.payload().release();
         }
-        return new ReadResult.Found(copy.size(), null, new Payload(range.array()));
+        return new ReadResult.Found(copy.size(), null, isVerified, new Payload(range.array()));
     }
 
-    private byte @Nullable [] copyFromRecords(RecordFormat format, DiskFile file) throws IOException {
+    private byte @Nullable [] copyFromRecords(RecordFormat format, PositionalReader file) throws IOException {
         ByteBuffer range = null;
         long next = offset;
         do {

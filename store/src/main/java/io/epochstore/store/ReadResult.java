@@ -8,9 +8,15 @@ public sealed interface ReadResult {
     /**
      * The requested bytes of a blob whose whole size is {@code size}. Empty if the offset is at or past its end.
      *
-     * @param storedChecksum the CRC32C in the record's header, if {@code payload} is a whole record that {@link BlobStore#readUnverified} or {@link BlobStore#readHashedRange} returns
+     * @param storedChecksum the CRC32C in the record's header, if {@code payload} is a whole record and the check is not {@link ReadCheck#CHECKSUM}
+     * @param isVerified whether the bytes have matched a tag or a SHA-256
      */
-    record Found(long size, @Nullable Integer storedChecksum, Payload payload) implements ReadResult {}
+    record Found(long size, @Nullable Integer storedChecksum, boolean isVerified, Payload payload)
+            implements ReadResult {
+        public Found(long size, @Nullable Integer storedChecksum, Payload payload) {
+            this(size, storedChecksum, false, payload);
+        }
+    }
 
     /** Why there are no bytes. */
     enum Miss implements ReadResult {

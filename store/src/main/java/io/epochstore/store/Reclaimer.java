@@ -54,7 +54,7 @@ final class Reclaimer {
 
     private final StoreContext context;
     private final CommitQueue commits;
-    private final SegmentHandles handles;
+    private final FileHandles handles;
     private final BackgroundSaver checkpointSaver;
     private final ReclaimPacer pacer;
     private final Deque<Removal> removals = new ArrayDeque<>();
@@ -65,7 +65,7 @@ final class Reclaimer {
     private boolean hasEndedEntries;
     private boolean isRunning;
 
-    Reclaimer(StoreContext context, CommitQueue commits, SegmentHandles handles, BackgroundSaver checkpointSaver) {
+    Reclaimer(StoreContext context, CommitQueue commits, FileHandles handles, BackgroundSaver checkpointSaver) {
         this.context = context;
         this.commits = commits;
         this.handles = handles;

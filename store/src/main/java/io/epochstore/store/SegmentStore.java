@@ -20,8 +20,6 @@ import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.Identity;
 import io.epochstore.store.format.MirroredFile;
 import io.epochstore.store.format.RecordFormat;
-import io.epochstore.store.format.RecordType;
-import io.epochstore.store.format.TagKey;
 import io.epochstore.store.index.BlobIndex;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.store.index.DigestRangeScan;
@@ -53,7 +51,7 @@ public final class SegmentStore implements BlobStore {
     private final IdentitySaver identitySaver;
     private final LossDeclarations declarations;
     private final CommitQueue commits;
-    private final SegmentHandles handles;
+    private final FileHandles handles;
     private final BlobVerifier verifier;
     private final ReadWatchdog readWatchdog;
     private final BlobReader reader;
@@ -121,7 +119,7 @@ public final class SegmentStore implements BlobStore {
             commits.handleCheckpointResult(result);
         });
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
-        handles = new SegmentHandles(context);
+        handles = new FileHandles(context);
         verifier = new BlobVerifier(context, declarations);
         scrubber = new Scrubber(
                 context,
@@ -186,6 +184,11 @@ public final class SegmentStore implements BlobStore {
      */
     public void enableFileRanges() {
         reader.enableFileRanges();
+    }
+
+    /** Has {@link #findCachedRead} offer reads. It is off by default, since only a node with TLS has a transport that completes them. */
+    public void enableCachedReads() {
+        reader.enableCachedReads();
     }
 
     /** Sets the index memory at which the store is full. It is checked once a second. May be called on any thread. */
@@ -324,28 +327,13 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
-    public void readBlob(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, ReadCheck.CHECKSUM, callback);
+    public void readRange(Digest digest, long offset, int maxLength, ReadCheck check, Consumer<ReadResult> callback) {
+        reader.readBlob(digest, offset, maxLength, check, callback);
     }
 
     @Override
-    public void readHashedRange(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, ReadCheck.HASH, callback);
-    }
-
-    @Override
-    public void readUnverified(Digest digest, long offset, int maxLength, Consumer<ReadResult> callback) {
-        reader.readBlob(digest, offset, maxLength, ReadCheck.NONE, callback);
-    }
-
-    @Override
-    public @Nullable TaggedCopy findTaggedCopy(Digest digest) {
-        Copy copy = index.findCopy(digest);
-        TagKey key = context.version().findTagKey();
-        boolean mayHaveTags = copy != null && (copy.hasOwnFile() || copy.type() == RecordType.TAGGED_BLOB);
-        return copy == null || key == null || !mayHaveTags || index.isDamaged(copy)
-                ? null
-                : new TaggedCopy(context.disk(), context.format(), key, copy);
+    public @Nullable CachedRead findCachedRead(Digest digest, long offset, int maxLength, ReadCheck check) {
+        return reader.findCachedRead(digest, offset, maxLength, check);
     }
 
     @Override
@@ -602,7 +590,7 @@ public final class SegmentStore implements BlobStore {
                 reclaimer.poll();
                 rescanner.poll();
                 readWatchdog.checkProgress(MAINTENANCE_INTERVAL_NANOS);
-                handles.closeIdleRangeDescriptors();
+                handles.closeIdleDescriptors();
                 scheduleMaintenance();
             }
         });

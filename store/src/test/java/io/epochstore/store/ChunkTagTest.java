@@ -13,6 +13,9 @@ import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,13 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The tags that replace SHA-256 in reads and verifications. */
 final class ChunkTagTest {
     private static final int MEDIUM_BYTES = 200_000;
-    private static final int LARGE_BYTES = 3 * Limits.CHUNK_BYTES + 500;
+    private static final int LARGE_BYTES = 3 * Limits.CHUNK_BYTES + 70_000;
 
     private final StoreFixture fixture = new StoreFixture(
             1, StoreFixture.deriveOptions(StoreFixture.TINY, 4 * MEDIUM_BYTES, new ReclaimPolicy(0, 0.1, 64 << 20)));
 
     @BeforeEach
     void commitVersion4() {
+        fixture.store.enableCachedReads();
         fixture.enableClaims();
     }
 
@@ -53,10 +57,10 @@ final class ChunkTagTest {
     void readDetectsDamageThatPreservesTheChecksum(int size) {
         TestBlob blob = storeDamagedBlob(size);
 
-        assertThat(fixture.store.findTaggedCopy(blob.digest()).readChunk(size / Limits.CHUNK_BYTES))
-                .isNull();
+        assertThat(readCachedChunk(blob, size / Limits.CHUNK_BYTES)).isNull();
+
         assertThat(fixture.readHashedRange(blob, size - 20, 20)).isEqualTo(ReadResult.Miss.DAMAGED);
-        assertThat(fixture.store.findTaggedCopy(blob.digest())).isNull();
+        assertThat(readCachedChunk(blob, 0)).isNull();
         assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
         assertHasValidTags(blob);
     }
@@ -99,7 +103,9 @@ final class ChunkTagTest {
             fixture.disk.flipBit(name, lastByte * Byte.SIZE);
         }
 
-        assertThat(fixture.store.findTaggedCopy(blob.digest()).readChunk(3)).isNull();
+        fixture.readRange(blob, 0, 1);
+        assertThat(readCachedChunk(blob, 2)).isNotNull();
+        assertThat(readCachedChunk(blob, 3)).isNull();
         assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DURABLE);
         assertThat(fixture.isReadableWithHash(blob)).isTrue();
     }
@@ -171,6 +177,61 @@ final class ChunkTagTest {
         assertThat(upgraded.verifyBlob(damaged)).isEqualTo(CopyState.DAMAGED);
     }
 
+    @Test
+    void tagCheckVerifiesNoLargeCopyFromBeforeVersion4() {
+        var upgraded = new StoreFixture(2, StoreFixture.TINY);
+        TestBlob medium = upgraded.storeBlob(MEDIUM_BYTES);
+        TestBlob large = upgraded.storeBlob(LARGE_BYTES);
+        upgraded.enableClaims();
+        TestBlob tagged = upgraded.storeBlob(LARGE_BYTES);
+
+        assertThat(List.of(medium, large, tagged).stream()
+                        .map(blob -> ((ReadResult.Found) readByTag(upgraded, blob, 0, 100)).isVerified()))
+                .containsExactly(true, false, true);
+        assertThat(upgraded.listFiles(".hashes")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {MEDIUM_BYTES, LARGE_BYTES})
+    void repeatedPartOfAChunkIsVerifiedByItsBlocks(int size) {
+        TestBlob blob = fixture.storeBlob(size);
+        int chunkOffset = size - size % Limits.CHUNK_BYTES;
+        for (int offset :
+                new int[] {chunkOffset, chunkOffset + 1, chunkOffset + BlockTags.BLOCK_BYTES - 5, size - 10}) {
+            assertPartIsIntact(blob, offset);
+        }
+
+        fixture.disk.corruptBlobPreservingChecksums(blob.digest(), blob.content());
+
+        // The damage is in the last block, which this read would otherwise include.
+        assertPartIsIntact(blob, chunkOffset);
+        assertThat(readByTag(fixture, blob, size - 10, 10)).isEqualTo(ReadResult.Miss.DAMAGED);
+    }
+
+    @Test
+    void idleBlobFileIsClosedOnlyAfterItsCachedRead() {
+        TestBlob blob = fixture.storeBlob(LARGE_BYTES);
+        fixture.readRange(blob, 0, 1);
+        CachedRead read = Stream.generate(
+                        () -> fixture.store.findCachedRead(blob.digest(), 0, Limits.CHUNK_BYTES, ReadCheck.TAG))
+                .limit(100)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        read.getReferences().retain();
+
+        fixture.runForSeconds(3);
+
+        assertThat(readCachedChunk(blob, 0)).isNull();
+        assertThat(Stream.generate(read::tryRead).limit(100)).anyMatch(Objects::nonNull);
+        assertThat(read.getReferences().release()).isTrue();
+    }
+
+    private void assertPartIsIntact(TestBlob blob, int offset) {
+        assertThat(StoreFixture.takeBytes((ReadResult.Found) readByTag(fixture, blob, offset, 10)))
+                .isEqualTo(Arrays.copyOfRange(blob.content(), offset, offset + 10));
+    }
+
     private TestBlob storeDamagedBlob(int size) {
         TestBlob blob = fixture.storeBlob(size);
         assertHasValidTags(blob);
@@ -179,13 +240,31 @@ final class ChunkTagTest {
     }
 
     private void assertHasValidTags(TestBlob blob) {
-        TaggedCopy copy = fixture.store.findTaggedCopy(blob.digest());
-        for (int start = 0; start < copy.getSize(); start += Limits.CHUNK_BYTES) {
+        // This opens the file.
+        fixture.readRange(blob, 0, 1);
+        for (int start = 0; start < blob.content().length; start += Limits.CHUNK_BYTES) {
             byte[] expected = Arrays.copyOfRange(
                     blob.content(), start, Math.min(blob.content().length, start + Limits.CHUNK_BYTES));
-            assertThat(Arrays.mismatch(
-                            copy.readChunk(start / Limits.CHUNK_BYTES).toArray(), expected))
+            assertThat(Arrays.mismatch(readCachedChunk(blob, start / Limits.CHUNK_BYTES), expected))
                     .isEqualTo(-1);
         }
+    }
+
+    /** Returns the chunk only if it matches its tag. The simulated page cache misses at random. */
+    private byte @Nullable [] readCachedChunk(TestBlob blob, int chunkIndex) {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            CachedRead read = fixture.store.findCachedRead(
+                    blob.digest(), (long) chunkIndex * Limits.CHUNK_BYTES, Limits.CHUNK_BYTES, ReadCheck.HASH);
+            ReadResult.Found found = read == null ? null : read.tryRead();
+            if (found != null) {
+                return StoreFixture.takeBytes(found);
+            }
+        }
+        return null;
+    }
+
+    private static ReadResult readByTag(StoreFixture fixture, TestBlob blob, long offset, int length) {
+        return fixture.awaitResult(callback -> fixture.store.readRange(
+                blob.digest(), offset, length, ReadCheck.TAG, StoreFixture.retainResult(callback)));
     }
 }

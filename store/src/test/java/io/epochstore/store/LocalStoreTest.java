@@ -188,8 +188,8 @@ final class LocalStoreTest {
 
     private static ReadResult.Found readUnverified(RealStoreFixture fixture, TestBlob blob, int offset)
             throws IOException {
-        ReadResult result = fixture.awaitResult(callback -> fixture.store.readUnverified(
-                blob.digest(), offset, Limits.CHUNK_BYTES, StoreFixture.retainResult(callback)));
+        ReadResult result = fixture.awaitResult(callback -> fixture.store.readRange(
+                blob.digest(), offset, Limits.CHUNK_BYTES, ReadCheck.NONE, StoreFixture.retainResult(callback)));
         ReadResult.Found found = (ReadResult.Found) result;
         Payload content = found.payload().loadContent();
         found.payload().release();

@@ -279,8 +279,8 @@ final class StoreBenchmark {
                         .toList();
                 long writeMicros = measureCpuMicros(() -> blobs.forEach(blob -> fixture.writeBlobs(List.of(blob))));
                 Runnable reads = () -> blobs.forEach(blob -> IntStream.range(0, Math.ceilDiv(size, CHUNK))
-                        .forEach(index -> fixture.<ReadResult>awaitResult(callback ->
-                                fixture.store.readHashedRange(blob.digest(), (long) index * CHUNK, CHUNK, callback))));
+                        .forEach(index -> fixture.<ReadResult>awaitResult(callback -> fixture.store.readRange(
+                                blob.digest(), (long) index * CHUNK, CHUNK, ReadCheck.HASH, callback))));
                 long firstReadMicros = measureCpuMicros(reads);
                 long readMicros = measureCpuMicros(reads);
                 long verifyMicros = measureCpuMicros(() -> blobs.forEach(blob ->

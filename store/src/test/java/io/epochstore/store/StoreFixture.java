@@ -135,7 +135,8 @@ final class StoreFixture {
     }
 
     ReadResult readHashedRange(TestBlob blob, long offset, int maxLength) {
-        return awaitResult(callback -> store.readHashedRange(blob.digest(), offset, maxLength, retainResult(callback)));
+        return awaitResult(
+                callback -> store.readRange(blob.digest(), offset, maxLength, ReadCheck.HASH, retainResult(callback)));
     }
 
     /** Commits version 4, and waits until new blobs get tags. */

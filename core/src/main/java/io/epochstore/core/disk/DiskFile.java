@@ -10,20 +10,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link Disk}. Only {@link #tryReadCached} and {@link #isDeleted} are safe on an event loop. */
-public interface DiskFile extends Closeable {
+public interface DiskFile extends PositionalReader, Closeable {
     long getSize() throws IOException;
 
     /** Returns whether the file is known to have no name anymore. It then stays usable, but only until it is closed. */
     boolean isDeleted();
 
-    /** Fills {@code parts} with consecutive bytes from {@code position}, or throws {@link java.io.EOFException}. */
-    void read(long position, byte[]... parts) throws IOException;
+    /** Whether the bytes are probably in the page cache. Safe on an event loop. */
+    default boolean isCached(long position, int length) {
+        // A direct write leaves only its two ends in the cache.
+        return tryReadCached(position + length / 2, new byte[1]);
+    }
 
-    /** As {@link #read}, for {@code header} and the {@code length} bytes after it. Returns those in a new buffer. */
-    default ByteBuf readToBuffer(long position, byte[] header, int length) throws IOException {
+    /** As {@link #readToBuffer}, but returns null if that would wait for the device or fail. */
+    default @Nullable ByteBuf tryReadCachedToBuffer(long position, byte[] header, int length) {
         byte[] content = new byte[length];
-        read(position, header, content);
-        return Unpooled.wrappedBuffer(content);
+        return tryReadCached(position, header, content) ? Unpooled.wrappedBuffer(content) : null;
     }
 
     /**

@@ -26,6 +26,9 @@ public sealed interface BlobRequest extends Request {
      *     checksums. Bytes that the node verifies for any other reader match a SHA-256. It answers {@link Response.InProgress} while
      *     it derives the hashes of a large blob
      * @param acceptsInProgress always true, and part of the layout of version 3
+     * @param trustsNode whether the reader, whose hop has TLS, relies on an answer that {@linkplain Response.Content#isVerified is
+     *     verified}. The node then verifies the bytes by their tag or the digest. If the copy has several chunks and no tags, it
+     *     compares only checksums, unless the other fields require a SHA-256
      */
     @Tag(10)
     record Read(
@@ -36,8 +39,22 @@ public sealed interface BlobRequest extends Request {
             boolean isVerifiedByReader,
             long cachedBlobSize,
             @Since(3) boolean isHashedByReader,
-            @Since(3) boolean acceptsInProgress)
+            @Since(3) boolean acceptsInProgress,
+            @Since(4) boolean trustsNode)
             implements BlobRequest, Relayable {
+        public Read withTrust(boolean isTrusting) {
+            return new Read(
+                    epoch,
+                    digest,
+                    offset,
+                    maxLength,
+                    isVerifiedByReader,
+                    cachedBlobSize,
+                    isHashedByReader,
+                    true,
+                    isTrusting);
+        }
+
         public Read(
                 long epoch,
                 Digest digest,
@@ -46,7 +63,7 @@ public sealed interface BlobRequest extends Request {
                 boolean isVerifiedByReader,
                 long cachedBlobSize,
                 boolean isHashedByReader) {
-            this(epoch, digest, offset, maxLength, isVerifiedByReader, cachedBlobSize, isHashedByReader, true);
+            this(epoch, digest, offset, maxLength, isVerifiedByReader, cachedBlobSize, isHashedByReader, true, false);
         }
 
         public Read(

@@ -103,6 +103,8 @@ public sealed interface Response {
      *     other nodes, as a {@link BlobRequest.Relay}
      * @param storedChecksum the CRC32C that the bytes had when they were written, if the node has left their verification to
      *     the reader
+     * @param isVerified whether the bytes have matched their tag or a SHA-256. Only a reader that {@linkplain
+     *     BlobRequest.Read#trustsNode trusts the node} is told so
      */
     @Tag(10)
     record Content(
@@ -110,7 +112,13 @@ public sealed interface Response {
             long size,
             @Since(2) int cacheCount,
             @Nullable Integer storedChecksum,
-            Payload payload) implements Response, PayloadCarrier {
+            @Since(4) boolean isVerified,
+            Payload payload)
+            implements Response, PayloadCarrier {
+        public Content(long epoch, long size, int cacheCount, @Nullable Integer storedChecksum, Payload payload) {
+            this(epoch, size, cacheCount, storedChecksum, false, payload);
+        }
+
         public Content(long epoch, long size, @Nullable Integer storedChecksum, Payload payload) {
             this(epoch, size, 0, storedChecksum, payload);
         }

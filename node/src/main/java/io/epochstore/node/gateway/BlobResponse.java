@@ -6,8 +6,6 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.http.HttpExchange;
-import io.epochstore.node.replica.GatewayTraffic;
-import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.node.service.BlobService;
 import io.epochstore.node.service.ByteRange;
 import io.epochstore.node.service.Download;
@@ -15,80 +13,72 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The response to one read of a blob. The head waits for the first chunk, so that an early failure still gets an error status.
- * A later one closes the connection short of {@code Content-Length}; that includes a digest mismatch, since a download
- * withholds the last chunk until it has verified the blob.
+ * A later one closes the connection short of {@code Content-Length}; that includes damage, since a download
+ * withholds the last chunk until the whole blob is verified.
  */
 final class BlobResponse implements Download.Listener {
     private static final String IMMUTABLE = "max-age=31536000, immutable";
 
-    private final HttpExchange exchange;
+    private final DownloadHandler handler;
     private final Digest digest;
-    private final boolean isPrivate;
-    private final HotBlobCache smallBlobs;
-    private final GatewayTraffic gatewayTraffic;
     private final Preconditions preconditions;
     private final @Nullable ByteRange range;
+    private HttpExchange exchange;
+    private @Nullable Download download;
     private long blobSize;
     private long length;
     private boolean hasContent;
+    private boolean isMoving;
 
-    BlobResponse(
-            HttpExchange exchange,
-            Digest digest,
-            boolean isPrivate,
-            HotBlobCache smallBlobs,
-            GatewayTraffic gatewayTraffic) {
-        this.smallBlobs = smallBlobs;
-        this.gatewayTraffic = gatewayTraffic;
+    BlobResponse(DownloadHandler handler, HttpExchange exchange, Digest digest) {
+        this.handler = handler;
         this.exchange = exchange;
         this.digest = digest;
-        this.isPrivate = isPrivate;
         preconditions = new Preconditions(exchange, digest);
         range = preconditions.findRange();
     }
 
-    /** A response without content asks no replica. rclone silently omits a file whose {@code HEAD} fails. */
-    void startWithSize(BlobService service, long size) {
-        if (omitsContent()) {
-            sendWithoutContent(size);
+    /** With a {@code size}, a response without content asks no replica. rclone silently omits a file whose {@code HEAD} fails. */
+    void start(long size) {
+        BlobService service = handler.services().apply(exchange);
+        if (!omitsContent()) {
+            download = service.createDownload(digest, Objects.requireNonNullElse(range, ByteRange.WHOLE), size, this);
+            exchange.addCompletionListener(this::cancelDownload);
+            download.start();
+        } else if (size == Download.UNKNOWN_SIZE) {
+            service.readSize(digest, result -> dispatchResult(result, this::sendWithoutContent));
         } else {
-            start(service);
+            sendWithoutContent(size);
         }
     }
 
-    void start(BlobService service) {
-        if (omitsContent()) {
-            service.readSize(digest, result -> dispatchResult(result, this::sendWithoutContent));
-        } else if (service.isPurged(digest) || !trySendCachedBlob()) {
-            Download download =
-                    service.createDownload(digest, Objects.requireNonNullElse(range, ByteRange.WHOLE), this);
-            exchange.addCompletionListener(download::cancel);
-            download.start();
+    @Override
+    public boolean moveToBulkLoop(Consumer<BlobService> continuation) {
+        isMoving = true;
+        boolean hasMoved = exchange.moveToBulkLoop(movedExchange -> {
+            isMoving = false;
+            exchange = movedExchange;
+            exchange.addCompletionListener(this::cancelDownload);
+            continuation.accept(handler.services().apply(exchange));
+        });
+        // After a move, this object belongs to the other thread.
+        if (!hasMoved) {
+            isMoving = false;
         }
+        return hasMoved;
     }
 
     @Override
     public void beginBlob(long size) {
         blobSize = size;
         length = range == null ? size : range.getLength(size);
-        if (length > Limits.MAX_INLINE_BYTES) {
-            // A move completes the exchange, which cancels this download.
-            exchange.moveToBulkLoop();
-        }
-    }
-
-    @Override
-    public void observeInlineBlob(Payload content) {
-        if (length < blobSize) {
-            smallBlobs.recordRead(digest, content.toArray());
-        }
     }
 
     @Override
@@ -96,14 +86,11 @@ final class BlobResponse implements Download.Listener {
         boolean isFirstChunk = !hasContent;
         hasContent = true;
         if (length <= Limits.MAX_INLINE_BYTES && content.getLength() == length) {
-            byte[] bytes = content.toArray();
-            if (length == blobSize) {
-                smallBlobs.recordRead(digest, bytes);
-            }
-            exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, bytes);
+            exchange.sendBytes(prepareHead(), HttpHeaderValues.APPLICATION_OCTET_STREAM, content.toArray());
             onWritten.run();
             return;
         }
+
         if (isFirstChunk) {
             exchange.beginResponse(prepareHead(), length);
         }
@@ -121,23 +108,11 @@ final class BlobResponse implements Download.Listener {
                 || preconditions.failsIfNoneMatch();
     }
 
-    private boolean trySendCachedBlob() {
-        byte[] bytes = smallBlobs.findBlob(digest);
-        if (bytes == null) {
-            return false;
+    /** A move completes the exchange of the former loop. */
+    private void cancelDownload() {
+        if (!isMoving) {
+            Objects.requireNonNull(download).cancel();
         }
-        beginBlob(bytes.length);
-        if (length == 0) {
-            endResponse();
-        } else {
-            int offset = range == null ? 0 : (int) range.getOffset(blobSize);
-            gatewayTraffic.reads().recordRequest((int) length, exchange.getElapsedNanos());
-            exchange.sendBytes(
-                    prepareHead(),
-                    HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                    length == blobSize ? bytes : Arrays.copyOfRange(bytes, offset, offset + (int) length));
-        }
-        return true;
     }
 
     private void dispatchResult(GetResult result, LongConsumer onFound) {
@@ -197,6 +172,6 @@ final class BlobResponse implements Download.Listener {
 
     private void setCacheHeaders() {
         exchange.setHeader(HttpHeaderNames.ETAG, preconditions.entityTag())
-                .setHeader(HttpHeaderNames.CACHE_CONTROL, isPrivate ? "private, " + IMMUTABLE : IMMUTABLE);
+                .setHeader(HttpHeaderNames.CACHE_CONTROL, handler.isPrivate() ? "private, " + IMMUTABLE : IMMUTABLE);
     }
 }

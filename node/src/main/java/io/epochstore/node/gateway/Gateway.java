@@ -28,13 +28,17 @@ import io.epochstore.node.service.DetachableWrites;
 import io.epochstore.node.service.FingerprintTable;
 import io.epochstore.node.service.SharedResources;
 import io.epochstore.node.service.SpoolDirectory;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -62,6 +66,7 @@ public final class Gateway implements AutoCloseable {
     private final RequestCounters counters = new RequestCounters();
     private final PlacementHandler placement = new PlacementHandler();
     private final List<Shard> shards = new ArrayList<>();
+    private final Map<EventLoop, BlobService> servicesByLoop = new HashMap<>();
     private final SharedResources resources;
     private final DirectoryCache directories;
     private final StatusHandler status;
@@ -90,7 +95,9 @@ public final class Gateway implements AutoCloseable {
                 startCache(),
                 new FingerprintTable(),
                 new DetachableWrites(),
-                () -> namespaces);
+                () -> namespaces,
+                monitor.getGatewayTraffic(),
+                config.credentials() != null);
         status = new StatusHandler(config.nodeEndpoint().name(), monitor, counters, this::getConnectionCount);
 
         Credentials credentials = config.credentials();
@@ -159,11 +166,16 @@ public final class Gateway implements AutoCloseable {
         Shard shard = startShard(threadName, isBulk, ClientConfig.DEFAULT_TIMEOUT);
         NettyEventLoop loop = shard.loop();
         var service = new BlobService(
-                loop, shard.client(), resources, isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(), isBulk);
-        var smallBlobs = new HotBlobCache(
-                isBulk ? 0 : limits.smallCacheBytes(), () -> loop.readNanos() / HotBlobCache.LIFETIME_NANOS);
+                loop,
+                shard.client(),
+                resources,
+                isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(),
+                new HotBlobCache(limits.smallCacheBytes(), () -> loop.readNanos() / HotBlobCache.LIFETIME_NANOS),
+                isBulk);
+        servicesByLoop.put(loop.getNettyLoop(), service);
+
         var actionCache = new ActionCache(shard.entries(), service);
-        Router router = createRouter(loop, service, smallBlobs);
+        Router router = createRouter(loop, service);
         new EntryHandler(shard.entries(), actionCache, service.getBudget())
                 .addRoutes(router, config.createNamespacePolicy(Role.READ), config.createNamespacePolicy(Role.WRITE));
         if (isBulk) {
@@ -194,12 +206,13 @@ public final class Gateway implements AutoCloseable {
         return shards.getLast();
     }
 
-    private Router createRouter(NettyEventLoop loop, BlobService service, HotBlobCache smallBlobs) {
+    private Router createRouter(NettyEventLoop loop, BlobService service) {
         AccessPolicy readPolicy = config.createAccessPolicy(Role.READ);
         AccessPolicy checkPolicy = config.createNamespacePolicy(Role.READ);
         AccessPolicy writePolicy = config.createNamespacePolicy(Role.WRITE);
-        var downloads =
-                new DownloadHandler(service, config.credentials() != null, smallBlobs, monitor.getGatewayTraffic());
+        var downloads = new DownloadHandler(
+                exchange -> Objects.requireNonNull(servicesByLoop.get(exchange.getEventLoop())),
+                config.credentials() != null);
         var trees = new TreeHandler(new DirectoryLoader(loop, service, directories), downloads);
         var uploads = new UploadHandler(loop, service);
         var findMissing = new FindMissingHandler(loop, service);

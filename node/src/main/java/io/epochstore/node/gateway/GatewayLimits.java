@@ -9,7 +9,7 @@ import io.epochstore.core.Limits;
  * @param bulkLoopBytes that of each loop that serves large transfers
  * @param maxChunkCount the chunks that each bulk loop may be sending to replicas
  * @param cacheBytes the capacity of the cache of hot large blobs
- * @param smallCacheBytes that of each request loop's cache of small blobs
+ * @param smallCacheBytes that of each loop's cache of small blobs
  */
 record GatewayLimits(
         int maxConnectionCount,
@@ -40,6 +40,6 @@ record GatewayLimits(
                 bulkBytes / bulkLoopCount,
                 Math.clamp(heapBytes / 12 / bulkLoopCount / Limits.CHUNK_BYTES, MIN_CHUNK_COUNT, Integer.MAX_VALUE),
                 heapBytes / 8,
-                heapBytes / 32 / threadCount);
+                heapBytes / 16 / (threadCount + bulkLoopCount));
     }
 }

@@ -2,10 +2,12 @@ package io.epochstore.node.gateway;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.DeferredRead;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.PayloadCarrier;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
+import io.epochstore.core.process.ThreadPriority;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -85,13 +87,36 @@ final class LocalReadTransport implements Transport {
             loop.execute(() -> {
                 try {
                     if (!isTimedOut) {
-                        timer.cancel();
-                        deliverResponse(response);
+                        completeResponse(response);
                     }
                 } finally {
                     PayloadCarrier.visitPayloads(response, Payload::release);
                 }
             });
+        }
+
+        /** Runs a deferred read here, since this thread also encrypts and sends its bytes. */
+        private void completeResponse(Response response) {
+            DeferredRead read = response instanceof Response.Content content
+                    ? content.payload().findDeferredRead()
+                    : null;
+            if (read == null) {
+                timer.cancel();
+                deliverResponse(response);
+                return;
+            }
+            ThreadPriority.yieldCpu();
+            Response.Content content = read.tryComplete();
+            if (content == null) {
+                replica.loop().execute(() -> read.repeatRead(this::relayResponse));
+                return;
+            }
+            timer.cancel();
+            try {
+                handler.accept(content);
+            } finally {
+                content.payload().release();
+            }
         }
 
         private void deliverResponse(Response response) {

@@ -44,7 +44,8 @@ final class ReadCall implements Download.Listener {
             name.blob().readContent(service, read::handleResult);
             return;
         }
-        Download download = service.createDownload(name.blob().digest(), range, read);
+        Download download =
+                service.createDownload(name.blob().digest(), range, name.blob().size(), read);
         call.setEndListener(download::cancel);
         download.start();
     }
@@ -96,6 +97,7 @@ final class ReadCall implements Download.Listener {
             throw ApiStatuses.createInvalidArgument(
                     "read_limit=%d, expected 0 or, for an uncompressed read, a positive number".formatted(limit));
         }
-        return new ByteRange(offset, limit == 0 ? size - offset : Math.min(limit, size - offset));
+        long length = limit == 0 ? size - offset : Math.min(limit, size - offset);
+        return length == size ? ByteRange.WHOLE : new ByteRange(offset, length);
     }
 }

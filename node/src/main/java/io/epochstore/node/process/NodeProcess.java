@@ -147,6 +147,8 @@ public final class NodeProcess implements AutoCloseable {
         store.getStore().setIndexLimit(indexLimitBytes);
         if (credentials == null) {
             store.getStore().enableFileRanges();
+        } else {
+            store.getStore().enableCachedReads();
         }
         loop.execute(TimeSlice::shortenSlice);
         var entryStore = new EntryStore(

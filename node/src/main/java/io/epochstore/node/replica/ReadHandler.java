@@ -5,18 +5,23 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest.Read;
 import io.epochstore.core.message.BlobRequest.ReadInline;
+import io.epochstore.core.message.DeferredRead;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Absent;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.CachedRead;
+import io.epochstore.store.ReadCheck;
 import io.epochstore.store.ReadResult;
 import io.epochstore.store.index.CopyState;
+import io.netty.util.ReferenceCounted;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replica's side of P6. Any intact copy is returned at any epoch. "Absent" is evidence, so only a registered node
@@ -37,9 +42,10 @@ public final class ReadHandler {
 
     private enum Mode {
         INLINE,
-        HASHED_RANGE,
         RANGE,
-        UNVERIFIED_RANGE
+
+        /** See {@link Read#trustsNode}. */
+        TRUSTED_RANGE
     }
 
     private final NodeContext context;
@@ -62,7 +68,14 @@ public final class ReadHandler {
     public void handleReadInline(ReadInline request, Consumer<Response> responder) {
         byte[] content = cache.findBlob(request.digest());
         if (content == null) {
-            new PendingRead(request.epoch(), request.digest(), 0, Limits.MAX_INLINE_BYTES, Mode.INLINE, responder)
+            new PendingRead(
+                            request.epoch(),
+                            request.digest(),
+                            0,
+                            Limits.MAX_INLINE_BYTES,
+                            Mode.INLINE,
+                            ReadCheck.CHECKSUM,
+                            responder)
                     .readCopy();
         } else {
             recordRead(content.length, 0);
@@ -85,9 +98,17 @@ public final class ReadHandler {
                                     .formatted(request.offset(), request.maxLength(), Limits.CHUNK_BYTES)));
             return;
         }
-        Mode mode = chooseMode(request);
-        new PendingRead(request.epoch(), request.digest(), request.offset(), request.maxLength(), mode, responder)
-                .readCopy();
+        ReadCheck check = chooseCheck(request);
+        CachedRead cachedRead =
+                context.store().findCachedRead(request.digest(), request.offset(), request.maxLength(), check);
+        if (cachedRead == null) {
+            createRangeRead(request, responder).readCopy();
+        } else {
+            recordRead(cachedRead.getLength(), 0);
+            long epoch = context.view().getReportedEpoch();
+            responder.accept(new Content(
+                    epoch, cachedRead.getBlobSize(), new Payload(new DeferredRange(request, epoch, cachedRead))));
+        }
     }
 
     /** Verifies the copy, since the fault may be another node's or the reader's. Sync repairs one that is damaged. */
@@ -99,11 +120,33 @@ public final class ReadHandler {
         responder.accept(Response.DONE);
     }
 
-    private static Mode chooseMode(Read request) {
-        if (request.isVerifiedByReader()) {
-            return Mode.UNVERIFIED_RANGE;
+    private static ReadCheck chooseCheck(Read request) {
+        if (!request.isVerifiedByReader() && !request.isHashedByReader() && request.cachedBlobSize() == 0) {
+            return ReadCheck.HASH;
         }
-        return request.isHashedByReader() || request.cachedBlobSize() > 0 ? Mode.RANGE : Mode.HASHED_RANGE;
+        if (request.trustsNode()) {
+            return ReadCheck.TAG;
+        }
+        return request.isVerifiedByReader() ? ReadCheck.NONE : ReadCheck.CHECKSUM;
+    }
+
+    private PendingRead createRangeRead(Read request, Consumer<Response> responder) {
+        Mode mode = request.trustsNode() ? Mode.TRUSTED_RANGE : Mode.RANGE;
+        return new PendingRead(
+                request.epoch(),
+                request.digest(),
+                request.offset(),
+                request.maxLength(),
+                mode,
+                chooseCheck(request),
+                responder);
+    }
+
+    /** TLS protects the bytes for a reader that trusts the node, so it needs no checksum. */
+    private static Content createContent(long epoch, ReadResult.Found found, boolean isTrusted) {
+        boolean isVerified = isTrusted && found.isVerified();
+        return new Content(
+                epoch, found.size(), 0, isVerified ? null : found.storedChecksum(), isVerified, found.payload());
     }
 
     private void recordRead(int byteCount, long latencyNanos) {
@@ -113,22 +156,67 @@ public final class ReadHandler {
         }
     }
 
+    private final class DeferredRange implements DeferredRead {
+        private final Read request;
+        private final long epoch;
+        private final CachedRead read;
+
+        DeferredRange(Read request, long epoch, CachedRead read) {
+            this.request = request;
+            this.epoch = epoch;
+            this.read = read;
+        }
+
+        @Override
+        public int getLength() {
+            return read.getLength();
+        }
+
+        @Override
+        public ReferenceCounted getReferences() {
+            return read.getReferences();
+        }
+
+        @Override
+        public @Nullable Content tryComplete() {
+            ReadResult.Found found = read.tryRead();
+            return found == null ? null : createContent(epoch, found, request.trustsNode());
+        }
+
+        @Override
+        public void repeatRead(Consumer<Response> responder) {
+            PendingRead repetition = createRangeRead(request, responder);
+            repetition.isRecorded = true;
+            repetition.readCopy();
+        }
+    }
+
     private final class PendingRead implements Consumer<ReadResult> {
         private final long epoch;
         private final Digest digest;
         private final long offset;
         private final int maxLength;
         private final Mode mode;
+        private final ReadCheck check;
         private final Consumer<Response> responder;
         private final long startNanos = context.loop().readNanos();
         private int attemptCount;
+        private boolean isRecorded;
 
-        PendingRead(long epoch, Digest digest, long offset, int maxLength, Mode mode, Consumer<Response> responder) {
+        PendingRead(
+                long epoch,
+                Digest digest,
+                long offset,
+                int maxLength,
+                Mode mode,
+                ReadCheck check,
+                Consumer<Response> responder) {
             this.epoch = epoch;
             this.digest = digest;
             this.offset = offset;
             this.maxLength = maxLength;
             this.mode = mode;
+            this.check = check;
             this.responder = responder;
         }
 
@@ -137,25 +225,25 @@ public final class ReadHandler {
             long size = mode == Mode.INLINE ? context.store().getBlobSize(digest) : 0;
             if (size > maxLength && context.store().getCopyState(digest) == CopyState.DURABLE) {
                 responder.accept(new Content(context.view().getReportedEpoch(), size, Payload.EMPTY));
-            } else if (mode == Mode.HASHED_RANGE) {
-                context.store().readHashedRange(digest, offset, maxLength, this);
-            } else if (mode == Mode.UNVERIFIED_RANGE) {
-                context.store().readUnverified(digest, offset, maxLength, this);
             } else {
-                context.store().readBlob(digest, offset, maxLength, this);
+                context.store().readRange(digest, offset, maxLength, check, this);
             }
         }
 
         @Override
         public void accept(ReadResult result) {
             switch (result) {
-                case ReadResult.Found(long size, var storedChecksum, Payload payload) -> {
-                    recordRead(payload.getLength(), context.loop().readNanos() - startNanos);
-                    if (mode == Mode.INLINE && size <= maxLength) {
-                        cache.recordRead(digest, payload.toArray());
+                case ReadResult.Found found -> {
+                    if (!isRecorded) {
+                        recordRead(found.payload().getLength(), context.loop().readNanos() - startNanos);
                     }
-                    responder.accept(new Content(context.view().getReportedEpoch(), size, storedChecksum, payload));
+                    if (mode == Mode.INLINE && found.size() <= maxLength) {
+                        cache.recordRead(digest, found.payload().toArray());
+                    }
+                    responder.accept(
+                            createContent(context.view().getReportedEpoch(), found, mode == Mode.TRUSTED_RANGE));
                 }
+
                 case ReadResult.Miss.ABSENT -> context.view().awaitEpoch(epoch, this::answerMiss);
                 case ReadResult.Miss.IN_PROGRESS -> responder.accept(new Response.InProgress());
                 case ReadResult.Miss.DAMAGED -> fail(ErrorCode.DAMAGED_COPY, "is corrupt or unreadable");

@@ -9,6 +9,7 @@ import io.epochstore.client.ListResult;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.map.Namespace;
@@ -16,6 +17,8 @@ import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.replica.GatewayTraffic;
+import io.epochstore.node.replica.HotBlobCache;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +48,14 @@ public final class BlobService {
     final ChunkCache chunks;
     final FingerprintTable fingerprints;
     final DetachableWrites detachableWrites;
+    final boolean isBulk;
+    final boolean hasTls;
 
     private final long memoryBytes;
     private final MemoryBudget budget;
     private final CheckMemory checkMemory;
-    private final boolean expectsLargeBlobs;
+    private final HotBlobCache smallBlobs;
+    private final GatewayTraffic traffic;
     private final Supplier<NamespaceTable> namespaces;
     private final Semaphore streamingSlots;
 
@@ -57,14 +63,16 @@ public final class BlobService {
      * Creates a service.
      *
      * @param memoryBytes the capacity of {@link #getBudget}
-     * @param expectsLargeBlobs whether a download may fetch a whole chunk before it knows the size, which saves a round trip
+     * @param smallBlobs the small blobs that this loop has verified lately
+     * @param isBulk whether the loop serves large transfers. A download then asks for a whole chunk before it knows the size, which saves a round trip
      */
     public BlobService(
             EventLoop loop,
             ProtocolClient client,
             SharedResources resources,
             long memoryBytes,
-            boolean expectsLargeBlobs) {
+            HotBlobCache smallBlobs,
+            boolean isBulk) {
         this.loop = loop;
         this.client = client;
         spool = resources.spool();
@@ -73,7 +81,10 @@ public final class BlobService {
         fingerprints = resources.fingerprints();
         detachableWrites = resources.detachableWrites();
         this.memoryBytes = memoryBytes;
-        this.expectsLargeBlobs = expectsLargeBlobs;
+        this.isBulk = isBulk;
+        hasTls = resources.hasTls();
+        traffic = resources.traffic();
+        this.smallBlobs = smallBlobs;
         budget = new MemoryBudget(memoryBytes);
         checkMemory = new CheckMemory(loop, memoryBytes / 3);
         namespaces = resources.namespaces();
@@ -89,7 +100,10 @@ public final class BlobService {
         fingerprints = original.fingerprints;
         detachableWrites = original.detachableWrites;
         memoryBytes = original.memoryBytes;
-        expectsLargeBlobs = original.expectsLargeBlobs;
+        isBulk = original.isBulk;
+        hasTls = original.hasTls;
+        traffic = original.traffic;
+        smallBlobs = original.smallBlobs;
         budget = original.budget;
         checkMemory = original.checkMemory;
         namespaces = original.namespaces;
@@ -150,9 +164,42 @@ public final class BlobService {
         client.getSize(digest, callback);
     }
 
-    /** Reads up to {@code maxLength} bytes into memory, which the caller has reserved. See {@link ProtocolClient#getRange}. */
+    /**
+     * Reads up to {@code maxLength} bytes into memory, which the caller has reserved. May call {@code callback} before it returns. See
+     * {@link ProtocolClient#getRange}.
+     */
     public void readBytes(Digest digest, long maxLength, Consumer<GetResult> callback) {
-        client.getRange(digest, 0, maxLength, callback);
+        Payload cachedContent = findSmallBlob(digest, new ByteRange(0, maxLength));
+        if (cachedContent != null) {
+            int size = cachedContent.getLength();
+            callback.accept(new GetResult.Found(
+                    size, size <= maxLength ? cachedContent : cachedContent.copyRange(0, (int) maxLength)));
+            return;
+        }
+        client.getRange(digest, 0, maxLength, result -> {
+            recordSmallBlob(digest, result);
+            callback.accept(result);
+        });
+    }
+
+    /** Returns the whole blob from the loop's cache, and counts a read of {@code range}, or else returns null. */
+    @Nullable
+    Payload findSmallBlob(Digest digest, ByteRange range) {
+        byte[] content = isPurged(digest) ? null : smallBlobs.findBlob(digest);
+        if (content == null) {
+            return null;
+        }
+        traffic.reads().recordRequest((int) range.getLength(content.length), 0);
+        return new Payload(content);
+    }
+
+    /** Offers {@code result} to the loop's cache if it is a whole small blob. */
+    void recordSmallBlob(Digest digest, GetResult result) {
+        if (result instanceof GetResult.Found(long size, Payload content)
+                && size <= Limits.MAX_INLINE_BYTES
+                && size == content.getLength()) {
+            smallBlobs.recordRead(digest, content.toArray());
+        }
     }
 
     /** See {@link ProtocolClient#findReplica}. */
@@ -181,9 +228,13 @@ public final class BlobService {
         checkMemory.runCheck(digests.size(), onResult -> client.findMissing(digests, evidence, onResult), callback);
     }
 
-    /** Returns a download that has not started. */
-    public Download createDownload(Digest digest, ByteRange range, Download.Listener listener) {
-        return new Download(this, digest, range, listener, expectsLargeBlobs);
+    /**
+     * Returns a download that has not started.
+     *
+     * @param expectedSize the size that the client or a tree states, or {@link Download#UNKNOWN_SIZE}. Only the speed depends on it
+     */
+    public Download createDownload(Digest digest, ByteRange range, long expectedSize, Download.Listener listener) {
+        return new Download(this, digest, range, expectedSize, listener);
     }
 
     /** Returns an upload that has not started, for content that arrives in pieces. */

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 /** One download's view of the {@link ChunkCache}. Confined to {@code loop}. */
 record CachedBlob(EventLoop loop, ChunkCache cache, Digest digest) implements LocalCache {
     @Override
-    public long findBlobSize(long offset) {
-        return cache.findBlobSize(digest, offset);
+    public long findBlobSize(long offset, boolean needsChunkHash) {
+        return cache.findBlobSize(digest, offset, needsChunkHash);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.epochstore.node.service;
 
 import io.epochstore.client.ChunkResult;
+import io.epochstore.client.ChunkSink;
 import io.epochstore.client.LocalCache;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -51,7 +52,7 @@ public final class ChunkCache {
     /** Readers in lockstep would otherwise all wait for each load, and leave the link idle. */
     private static final int PREFETCH_CHUNK_COUNT = 2;
 
-    /** A chunk that was loaded for a whole download has passed only its checksum, so a range must not use it. */
+    /** A chunk that was loaded for a download which hashes the blob has passed only its checksum, so no other may use it. */
     private record Key(Digest digest, int chunkIndex, boolean needsChunkHash) {}
 
     private static final class Entry {
@@ -120,15 +121,14 @@ public final class ChunkCache {
     }
 
     /** See {@link LocalCache#findBlobSize}. */
-    synchronized long findBlobSize(Digest digest, long offset) {
-        for (boolean needsChunkHash : new boolean[] {false, true}) {
-            Entry entry =
-                    entries.isEmpty() ? null : entries.get(new Key(digest, getChunkIndex(offset), needsChunkHash));
-            if (entry != null && entry.content != null) {
-                return entry.blobSize;
-            }
-        }
-        return LocalCache.NOT_CACHED;
+    synchronized long findBlobSize(Digest digest, long offset, boolean needsChunkHash) {
+        Entry entry = entries.isEmpty() ? null : entries.get(new Key(digest, getChunkIndex(offset), needsChunkHash));
+        return entry != null && entry.content != null ? entry.blobSize : ChunkSink.UNKNOWN_SIZE;
+    }
+
+    /** As the other method, for a chunk of either kind. */
+    long findBlobSize(Digest digest, long offset) {
+        return Math.max(findBlobSize(digest, offset, false), findBlobSize(digest, offset, true));
     }
 
     synchronized void discardBlob(Digest digest) {
@@ -139,7 +139,7 @@ public final class ChunkCache {
      * Lends a range within one chunk to {@code callback}, or passes null if the cache cannot provide it. Called on {@code loop},
      * on which the callback runs, possibly at once.
      *
-     * @param hashedLoader null if the reader hashes the whole blob. Otherwise it loads chunks that a replica has compared with a SHA-256
+     * @param hashedLoader null if the reader hashes the whole blob. Otherwise it loads chunks that a replica has compared with a tag or a SHA-256
      */
     void readRange(
             EventLoop loop,
@@ -232,9 +232,11 @@ public final class ChunkCache {
         return true;
     }
 
-    private static @Nullable SealedChunk copyChunk(ChunkResult result) {
+    private static @Nullable SealedChunk copyChunk(ChunkResult result, boolean isHashed) {
         try {
-            return result instanceof ChunkResult.Chunk(Payload content) ? SealedChunk.copyContent(content) : null;
+            return result instanceof ChunkResult.Chunk(Payload content)
+                    ? SealedChunk.copyContent(content, isHashed)
+                    : null;
         } catch (IOException e) {
             LOG.debug("cannot cache a chunk", e);
             return null;
@@ -242,7 +244,7 @@ public final class ChunkCache {
     }
 
     private void completeLoad(Key key, ChunkResult result) {
-        SealedChunk copy = copyChunk(result);
+        SealedChunk copy = copyChunk(result, !key.needsChunkHash);
         synchronized (this) {
             if (copy != null && isPurged.test(key.digest)) {
                 copy.release();

@@ -14,56 +14,65 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a range of one blob to a client, at that client's speed. A whole blob is verified before its last chunk. */
+/**
+ * Streams a range of one blob to a client, at that client's speed. A small blob comes from the loop's cache or in one request. A large
+ * one continues on a bulk loop. Its replicas verify each chunk by its tag; without tags or TLS, a whole blob is instead hashed here
+ * before its last chunk.
+ */
 public final class Download {
     /** The transport's end of a download. */
     public interface Listener {
+        /**
+         * Called at most once, before {@link #beginBlob}, if the download is a large transfer. A transport that is on a request loop may
+         * return true, move to a bulk loop, and there pass that loop's service to {@code continuation}. Meanwhile the download holds
+         * nothing, and need not be cancelled. Afterwards it is confined to the new loop.
+         */
+        default boolean moveToBulkLoop(Consumer<BlobService> continuation) {
+            return false;
+        }
+
         /** Called once the blob is found, before any chunk, with the size of the whole blob. */
         void beginBlob(long size);
 
-        /** See {@link ChunkSink#observeInlineBlob}. */
-        default void observeInlineBlob(Payload content) {}
-
-        /** Borrows the next bytes, of which there is at least one. The next chunk follows once {@code onWritten} has run. */
+        /**
+         * Borrows the next bytes, of which there is at least one. The next chunk follows once {@code onWritten} has run. A range of a blob
+         * of up to {@link Limits#MAX_INLINE_BYTES} is one chunk in an array.
+         */
         void writeChunk(Payload content, Runnable onWritten);
 
         /** Called last. After a failure, the chunks so far may be wrong. */
         void handleResult(GetResult result);
     }
 
+    public static final long UNKNOWN_SIZE = ChunkSink.UNKNOWN_SIZE;
+
     private static final Failed CANCELLED = new Failed(ErrorCode.UNREACHABLE, "the download was cancelled");
 
-    private final BlobService service;
     private final Digest digest;
     private final ByteRange range;
+    private final long expectedSize;
     private final Listener listener;
-    private final DownloadWindow window;
-    private long blobSize;
+    private BlobService service;
+    private long blobSize = UNKNOWN_SIZE;
+    private boolean isTransfer;
     private boolean isEnded;
 
     /** The client's callback while the listener writes a chunk. */
     private @Nullable Consumer<@Nullable Failed> pendingCallback;
 
-    Download(BlobService service, Digest digest, ByteRange range, Listener listener, boolean expectsLargeBlob) {
+    Download(BlobService service, Digest digest, ByteRange range, long expectedSize, Listener listener) {
         this.service = service;
         this.digest = digest;
         this.range = range;
+        this.expectedSize = expectedSize;
         this.listener = listener;
-        window = new DownloadWindow(service.createTransferMemory(), expectsLargeBlob);
     }
 
+    /** May call the listener before it returns. */
     public void start() {
-        if (!range.isSuffix()) {
-            streamRange(range.start(), range.maxLength());
-            return;
+        if (!tryMove(expectedSize, this::findBlob)) {
+            findBlob();
         }
-        service.readSize(digest, result -> {
-            if (result instanceof GetResult.Found found) {
-                streamRange(range.getOffset(found.size()), range.getLength(found.size()));
-            } else {
-                finish(result);
-            }
-        });
     }
 
     /** Ends the download, and calls the listener no more. */
@@ -72,8 +81,73 @@ public final class Download {
         resumeClient(CANCELLED);
     }
 
-    private void streamRange(long offset, long maxLength) {
-        service.client.stream(digest, offset, maxLength, new Sink(), this::finish);
+    private void findBlob() {
+        Payload smallBlob = service.findSmallBlob(digest, range);
+        if (smallBlob != null) {
+            sendSmallBlob(smallBlob);
+            return;
+        }
+        long cachedSize = range.isSuffix() ? UNKNOWN_SIZE : service.chunks.findBlobSize(digest, range.start());
+        boolean expectsLargeBlob = expectedSize == UNKNOWN_SIZE || expectedSize > Limits.MAX_INLINE_BYTES;
+        if (cachedSize != UNKNOWN_SIZE) {
+            startLargeBlob(cachedSize);
+        } else if (service.isBulk && expectsLargeBlob && range.equals(ByteRange.WHOLE)) {
+            streamRange();
+        } else {
+            service.client.getInline(digest, this::handleInlineResult);
+        }
+    }
+
+    private void handleInlineResult(GetResult result) {
+        service.recordSmallBlob(digest, result);
+        if (isEnded || !(result instanceof GetResult.Found(long size, Payload content))) {
+            finish(result);
+        } else if (size > Limits.MAX_INLINE_BYTES) {
+            startLargeBlob(size);
+        } else {
+            sendSmallBlob(content);
+        }
+    }
+
+    private void sendSmallBlob(Payload content) {
+        int size = content.getLength();
+        int length = (int) range.getLength(size);
+        Runnable onWritten = () -> finish(new GetResult.Found(size, Payload.EMPTY));
+        listener.beginBlob(size);
+        if (length == 0 || isEnded) {
+            onWritten.run();
+        } else {
+            listener.writeChunk(
+                    length == size ? content : content.copyRange((int) range.getOffset(size), length), onWritten);
+        }
+    }
+
+    private void startLargeBlob(long size) {
+        blobSize = size;
+        if (!tryMove(size, this::streamRange)) {
+            streamRange();
+        }
+    }
+
+    /** Returns whether {@code nextStep} will run on another loop. */
+    private boolean tryMove(long size, Runnable nextStep) {
+        if (isTransfer || size == UNKNOWN_SIZE || range.getLength(size) <= Limits.MAX_INLINE_BYTES) {
+            return false;
+        }
+        isTransfer = true;
+        return listener.moveToBulkLoop(bulkService -> {
+            service = bulkService;
+            nextStep.run();
+        });
+    }
+
+    private void streamRange() {
+        var window = new DownloadWindow(service.createTransferMemory(), service.isBulk);
+        long offset = range.getOffset(blobSize);
+        service.client.stream(digest, offset, range.maxLength(), new Sink(window), result -> {
+            window.close();
+            finish(result);
+        });
     }
 
     private void resumeClient(@Nullable Failed failure) {
@@ -85,7 +159,6 @@ public final class Download {
     }
 
     private void finish(GetResult result) {
-        window.close();
         if (!isEnded) {
             isEnded = true;
             listener.handleResult(result);
@@ -93,6 +166,27 @@ public final class Download {
     }
 
     private final class Sink implements ChunkSink {
+        private final DownloadWindow window;
+
+        Sink(DownloadWindow window) {
+            this.window = window;
+        }
+
+        @Override
+        public long findBlobSize() {
+            return blobSize;
+        }
+
+        @Override
+        public boolean expectsLargeBlob() {
+            return true;
+        }
+
+        @Override
+        public boolean trustsNodes() {
+            return service.hasTls;
+        }
+
         @Override
         public ChunkBudget findBudget() {
             return window;
@@ -108,18 +202,15 @@ public final class Download {
             return service.fingerprints.createVerifier(loop, blobDigest, blobSize);
         }
 
+        /** Without an earlier size the download is on a bulk loop, where the listener only records the large transfer. */
         @Override
         public void beginBlob(long size) {
             blobSize = size;
+            if (!isEnded && tryMove(size, () -> {})) {
+                throw new IllegalStateException("the listener has left a bulk loop");
+            }
             if (!isEnded) {
                 listener.beginBlob(size);
-            }
-        }
-
-        @Override
-        public void observeInlineBlob(Payload content) {
-            if (!isEnded) {
-                listener.observeInlineBlob(content);
             }
         }
 

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of one chunk in an anonymous file in memory, which is written once. A socket keeps the pages that it is sending even
@@ -27,22 +28,22 @@ final class SealedChunk extends UnpooledDirectByteBuf {
 
     private final FileChannel file;
     private final Arena arena;
-    private final Digest chunkHash;
+    private final @Nullable Digest chunkHash;
 
-    private SealedChunk(FileChannel file, Arena arena, ByteBuffer mapping) {
+    private SealedChunk(FileChannel file, Arena arena, ByteBuffer mapping, boolean isHashed) {
         super(UnpooledByteBufAllocator.DEFAULT, mapping, mapping.capacity());
         this.file = file;
         this.arena = arena;
-        chunkHash = Digest.compute(new Payload(List.of(this)));
+        chunkHash = isHashed ? Digest.compute(new Payload(List.of(this))) : null;
     }
 
     static boolean isSupported() {
         return MEMFD_CREATE.isSupported();
     }
 
-    /** Returns a chunk that the caller releases. */
+    /** Returns a chunk that the caller releases. With {@code isHashed} it has its SHA-256, for the {@link FingerprintTable}. */
     @SuppressWarnings("MustBeClosedChecker") // The chunk closes its arena with its last reference.
-    static SealedChunk copyContent(Payload content) throws IOException {
+    static SealedChunk copyContent(Payload content, boolean isHashed) throws IOException {
         FileChannel file = createFile();
         try {
             ByteBuffer[] parts = content.toByteBuffers();
@@ -55,7 +56,8 @@ final class SealedChunk extends UnpooledDirectByteBuf {
                     file,
                     arena,
                     file.map(FileChannel.MapMode.PRIVATE, 0, content.getLength(), arena)
-                            .asByteBuffer());
+                            .asByteBuffer(),
+                    isHashed);
         } catch (IOException e) {
             file.close();
             throw e;

@@ -9,8 +9,6 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.Router;
-import io.epochstore.node.replica.GatewayTraffic;
-import io.epochstore.node.replica.HotBlobCache;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -22,12 +20,12 @@ import org.junit.jupiter.api.Test;
 
 /** R8 for the gateway's caches. No node has the blob, so only a cache can serve it, and no entry expires. */
 class PurgedCacheTest extends HttpTestBase {
-    private final HotBlobCache smallBlobs = new HotBlobCache(0, () -> 0);
+
     private final DirectoryCache directories = new DirectoryCache(1 << 20, () -> 0);
 
     @BeforeEach
     void startGateway() {
-        var downloads = new DownloadHandler(service, false, smallBlobs, new GatewayTraffic());
+        var downloads = new DownloadHandler(_ -> service, false);
         var trees = new TreeHandler(new DirectoryLoader(httpLoop, service, directories), downloads);
         startServer(new Router()
                 .addRoute(GET, "/cas/{digest}", AccessPolicy.PUBLIC, downloads)

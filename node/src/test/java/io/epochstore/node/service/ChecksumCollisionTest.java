@@ -132,7 +132,7 @@ class ChecksumCollisionTest extends ServiceTestBase {
     /** Fails the test if the download succeeds with wrong bytes. */
     private GetResult downloadSuffix(int offset) {
         var listener = new HashingListener();
-        service.createDownload(digest, new ByteRange(offset, Long.MAX_VALUE), listener)
+        service.createDownload(digest, new ByteRange(offset, Long.MAX_VALUE), Download.UNKNOWN_SIZE, listener)
                 .start();
         waitUntil(() -> listener.result != null);
         if (listener.result instanceof GetResult.Found) {

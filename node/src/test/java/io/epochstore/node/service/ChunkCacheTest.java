@@ -143,7 +143,8 @@ class ChunkCacheTest extends ServiceTestBase {
     private void downloadBlob(Digest digest, int downloadCount) {
         for (int count = 0; count < downloadCount; count++) {
             var listener = new HashingListener();
-            service.createDownload(digest, ByteRange.WHOLE, listener).start();
+            service.createDownload(digest, ByteRange.WHOLE, Download.UNKNOWN_SIZE, listener)
+                    .start();
             waitUntil(() -> listener.result != null);
             assertThat(listener.result).isInstanceOf(GetResult.Found.class);
             assertThat(listener.computeDigest()).isEqualTo(digest);

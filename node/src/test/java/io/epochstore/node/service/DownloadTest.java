@@ -30,7 +30,7 @@ class DownloadTest extends ServiceTestBase {
     /** Takes {@code promptBytes} at once, and then each byte after {@code nanosPerByte}. */
     private final class TestReader implements Download.Listener {
         private final MessageDigest hasher = Digest.createHasher();
-        private final Download download = service.createDownload(digest, ByteRange.WHOLE, this);
+        private final Download download = service.createDownload(digest, ByteRange.WHOLE, Download.UNKNOWN_SIZE, this);
         private final long promptBytes;
         private final long nanosPerByte;
         private long receivedBytes;

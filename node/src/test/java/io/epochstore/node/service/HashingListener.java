@@ -7,7 +7,7 @@ import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes the content of a download, and keeps its result. */
-final class HashingListener implements Download.Listener {
+class HashingListener implements Download.Listener {
     private final MessageDigest hasher = Digest.createHasher();
 
     @Nullable

@@ -12,6 +12,7 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.node.NodeTestBase;
 import io.epochstore.node.replica.GatewayTraffic;
+import io.epochstore.node.replica.HotBlobCache;
 import io.epochstore.testkit.SimulatedLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +29,12 @@ public abstract class ServiceTestBase extends NodeTestBase {
     /** Every request that the service has sent. */
     protected final List<Request> sentRequests = new ArrayList<>();
 
+    /** No entry expires. */
+    protected final HotBlobCache smallBlobs = new HotBlobCache(0, () -> 0);
+
     SimulatedLoop loop;
+    private ProtocolClient protocolClient;
+    private SharedResources resources;
     protected BlobService service;
     protected NamespaceTable namespaces = NamespaceTable.INITIAL;
 
@@ -40,20 +46,30 @@ public abstract class ServiceTestBase extends NodeTestBase {
             sentRequests.add(request);
             transport.sendRequest(target, lane, request, timeoutNanos, handler);
         };
-        var protocolClient = new ProtocolClient(loop, recordingTransport, createClientConfig(), _ -> false);
+        protocolClient = new ProtocolClient(loop, recordingTransport, createClientConfig(), _ -> false);
         var cache = new ChunkCache(
                 getCacheBytes(),
                 new GatewayTraffic(),
                 digest -> namespaces.isPurged(digest),
                 (digest, size, index, callback) ->
                         loop.execute(() -> protocolClient.readChunk(digest, size, index, callback)));
-        var resources = new SharedResources(
+        resources = new SharedResources(
                 SpoolDirectory.open(spoolDirectory, () -> 0),
                 cache,
                 new FingerprintTable(),
                 new DetachableWrites(),
-                () -> namespaces);
-        service = new BlobService(loop, protocolClient, resources, MEMORY_BYTES, true);
+                () -> namespaces,
+                new GatewayTraffic(),
+                hasTls());
+        service = createService(true);
+    }
+
+    BlobService createService(boolean isBulk) {
+        return new BlobService(loop, protocolClient, resources, MEMORY_BYTES, smallBlobs, isBulk);
+    }
+
+    boolean hasTls() {
+        return false;
     }
 
     protected ClientConfig createClientConfig() {

@@ -49,6 +49,7 @@ final class LinuxFile implements DiskFile {
     private static final int BLOCK_BYTES = 4096;
     private static final int MIN_DIRECT_PART_BYTES = 256 << 10;
     private static final int DIRECT_UNIT_BYTES = (2 << 20) + BLOCK_BYTES;
+    private static final int UNKNOWN_PAGE_COUNT = -1;
     private static final int UNUSABLE = -1;
     private static final int NOT_OPENED = -2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
@@ -215,6 +216,17 @@ final class LinuxFile implements DiskFile {
     /** Reads into pooled native memory, from which a socket sends without another copy. */
     @Override
     public ByteBuf readToBuffer(long position, byte[] header, int length) throws IOException {
+        ByteBuf content = tryReadToBuffer(position, header, length, 0);
+        // The general method completes a short read, or throws the error.
+        return content != null ? content : DiskFile.super.readToBuffer(position, header, length);
+    }
+
+    @Override
+    public @Nullable ByteBuf tryReadCachedToBuffer(long position, byte[] header, int length) {
+        return tryReadToBuffer(position, header, length, nonBlockingReadFlags);
+    }
+
+    private @Nullable ByteBuf tryReadToBuffer(long position, byte[] header, int length, int flags) {
         ByteBuf content = ByteBufAllocator.DEFAULT.directBuffer(length, length);
         Scratch scratch = SCRATCH.get();
         MemorySegment headerBuffer = scratch.getBuffer(header.length);
@@ -222,13 +234,21 @@ final class LinuxFile implements DiskFile {
                 MemorySegment.ofBuffer(content.internalNioBuffer(0, length)).address();
         scratch.setVector(0, headerBuffer.address(), header.length);
         scratch.setVector(1, contentAddress, length);
-        if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 2, position, 0) != header.length + length) {
-            // The general method completes a short read, or throws the error.
+        if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 2, position, flags) != header.length + length) {
             content.release();
-            return DiskFile.super.readToBuffer(position, header, length);
+            return null;
         }
         MemorySegment.copy(headerBuffer, ValueLayout.JAVA_BYTE, 0, header, 0, header.length);
         return content.writerIndex(length);
+    }
+
+    /** Unlike a probing read, {@code cachestat} starts no request to the device. */
+    @Override
+    public boolean isCached(long position, int length) {
+        long missingPageCount = countMissingPages(position, length);
+        return missingPageCount == UNKNOWN_PAGE_COUNT
+                ? DiskFile.super.isCached(position, length)
+                : missingPageCount == 0;
     }
 
     @Override
@@ -257,7 +277,7 @@ final class LinuxFile implements DiskFile {
         Scratch scratch = SCRATCH.get();
         int totalBytes = header.length + length;
         MemorySegment buffer = scratch.getBuffer(header.length + 1);
-        if (!hasAllPages(scratch, position, totalBytes)
+        if (countMissingPages(position, totalBytes) != 0
                 || !tryReadCachedPiece(scratch, buffer, position + totalBytes - 1, 1)
                 || !tryReadCachedPiece(scratch, buffer, position, header.length + 1)) {
             return null;
@@ -266,13 +286,15 @@ final class LinuxFile implements DiskFile {
         return createRange(position + header.length, length, null);
     }
 
-    private boolean hasAllPages(Scratch scratch, long position, int length) {
+    private long countMissingPages(long position, int length) {
+        Scratch scratch = SCRATCH.get();
         // A struct cachestat_range has the layout of a struct iovec.
         scratch.setVector(0, position, length);
         long address = scratch.structure.address();
         long pageCount = (position + length - 1) / PAGE_BYTES - position / PAGE_BYTES + 1;
         return LibC.SYSCALL.call(SYS_CACHESTAT, descriptor, address, address + CACHED_PAGE_COUNT_OFFSET, 0) == 0
-                && scratch.structure.get(ValueLayout.JAVA_LONG, CACHED_PAGE_COUNT_OFFSET) >= pageCount;
+                ? Math.max(0, pageCount - scratch.structure.get(ValueLayout.JAVA_LONG, CACHED_PAGE_COUNT_OFFSET))
+                : UNKNOWN_PAGE_COUNT;
     }
 
     private synchronized @Nullable FileRange createRange(long position, int length, @Nullable Integer checksum) {

@@ -1,6 +1,6 @@
 package io.epochstore.store.format;
 
-import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.PositionalReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,8 @@ public record ChunkTag(long high, long low) {
     public static final int BYTE_COUNT = 16;
 
     /** Returns the stored tag of the chunk with {@code header}, or null if it has none or that is unreadable. May block. */
-    public static @Nullable ChunkTag load(DiskFile file, Copy copy, int chunkIndex, RecordFormat.Header header) {
+    public static @Nullable ChunkTag load(
+            PositionalReader file, Copy copy, int chunkIndex, RecordFormat.Header header) {
         if (header.type() != RecordType.TAGGED_CHUNK) {
             return header.tag();
         }

@@ -5,6 +5,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.PositionalReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -134,7 +135,7 @@ public final class RecordFormat {
     }
 
     /** Reads one chunk of {@code copy}; a blob in a segment has only chunk 0. Returns null if it is corrupt. */
-    public @Nullable Content readChunk(DiskFile file, Copy copy, int chunkIndex) throws IOException {
+    public @Nullable Content readChunk(PositionalReader file, Copy copy, int chunkIndex) throws IOException {
         byte[] header = new byte[copy.type().getHeaderBytes()];
         byte[] content = new byte[getChunkLength(copy.size(), chunkIndex)];
         file.read(copy.offset() + getChunkPosition(chunkIndex), header, content);
