@@ -103,6 +103,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [tree-api](tree-api.md) | Trees over HTTP, as listings that rclone can copy | Previews by content type; an invented `Last-Modified`; buffering a large listing |
 | [http-gateway](http-gateway.md) | The gateway is a client of the cluster, on its own loops, and spools uploads | HTTP on the replica's loop; a second read path; concurrent pipelined requests |
+| [one-pass-reads](one-pass-reads.md) | The sending thread reads, verifies and encrypts a chunk, and a gateway with TLS relies on tags | A derivation before a whole download; a tag for readers that hash; closing the connection after a failed read |
 | [http-large-reads](http-large-reads.md) | Hot chunks are sent from memory files | **The stored CRC32C alone**; `sendfile` from the store; direct buffers |
 | [http-conformance](http-conformance.md) | The server against RFC 9110 and 9112 | 400 without `Host`; 501 and 415 |
 | [grpc](grpc.md) | grpc-java on the HTTP port's connections | A port of its own; own gRPC framing; `NOT_FOUND` for an unknown upload or a wrong size |

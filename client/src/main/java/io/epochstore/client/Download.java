@@ -57,7 +57,7 @@ final class Download {
         budget = sinkBudget != null ? sinkBudget : context.readPacer.limitBudget(context.readAhead.createBudget());
         needsPermit = sinkBudget == null && sink.canRestart();
         ClusterMap map = sink.trustsNodes() ? context.router.findMap() : null;
-        // Before version 4 no copy has tags, and a node may be too old to verify more than checksums.
+        // Before version 4 no copy has tags.
         trustsNodes = map != null && map.hasVersion4Rules();
     }
 
