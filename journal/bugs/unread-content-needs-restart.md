@@ -26,7 +26,9 @@ For the same reason, an unread blob without a claim record, and an unread claim 
 - Only a whole scan at each verification of a missing copy: it reads up to 256 MiB for each retry of a permanently bad sector, and never finds a blob without a claim record.
 - Letting `hasIntactCopy` ignore such a record: it would hide advice that discards recoverable data.
 
-**Limit.** If a blob's only live claim is in an unread page and its content is in another file, the start finds that content unclaimed, and it may be reclaimed.
-The node reports the partition as lost, and the claim is restored once a peer has supplied the content.
+**A claim without its content.** If a blob's only live claim is in an unread page and its content is in another file, the start finds that content unclaimed.
+The first fix let it be reclaimed, so a transient read error destroyed the copy. Now every file with unclaimed content is kept while a page is unread or a record is pending,
+and the restorer searches those segments' summaries. Keeping them unconditionally was rejected: one permanently bad sector would stop purges and fill the disk.
+A purge or a nearly full disk therefore ends the retention; the node has reported the partition as lost by then. A large blob's file is indexed again only by a start.
 
 **Test.** The store's `RescanTest`. There is no reproduction on real processes.

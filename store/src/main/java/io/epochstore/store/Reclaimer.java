@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +59,10 @@ final class Reclaimer {
     private final BackgroundSaver checkpointSaver;
     private final ReclaimPacer pacer;
     private final Deque<Removal> removals = new ArrayDeque<>();
+
+    /** The files that recovery found without a claim, while it could not read all claim records. */
+    private final List<Garbage> unclaimedFiles = new ArrayList<>();
+
     private long removedBytes;
     private long burstStartNanos;
     private long lastRemovalNanos;
@@ -79,6 +84,23 @@ final class Reclaimer {
     void addReleasedRecords(Garbage garbage) {
         removals.add(createRemoval(garbage));
         extendBurst();
+    }
+
+    /** Keeps {@code files} until {@link #releaseUnclaimedContent}, a purge of one of them, or a lack of space. */
+    void addUnclaimedFiles(Garbage files) {
+        unclaimedFiles.add(files);
+    }
+
+    /** Reclaims the content that was kept for the claims in unread pages. */
+    void releaseUnclaimedContent() {
+        unclaimedFiles.forEach(this::addReleasedRecords);
+        unclaimedFiles.clear();
+        for (Segment segment : context.segments().listSegments()) {
+            if (segment.hasUnclaimedContent) {
+                segment.hasUnclaimedContent = false;
+                context.segments().markDirty(segment);
+            }
+        }
     }
 
     /** Takes what single removals from the index have left. With {@code isUrgent}, it precedes the earlier garbage. */
@@ -107,6 +129,13 @@ final class Reclaimer {
         pacer.sampleWriteRate();
         hasEndedEntries = context.index().countEndedEntries() > MAX_ENDED_ENTRY_COUNT;
         collectGarbage(false);
+        if (context.space().isLow()) {
+            releaseUnclaimedContent();
+        }
+        List<Garbage> purgedFiles =
+                unclaimedFiles.stream().filter(this::hasPurgedCopy).toList();
+        purgedFiles.forEach(this::addReleasedRecords);
+        unclaimedFiles.removeAll(purgedFiles);
         long nowNanos = context.loop().readNanos();
         if (nowNanos - lastReviewNanos >= REVIEW_INTERVAL_NANOS) {
             // Finds the segments whose compaction failed, or that a lower threshold now includes.
@@ -124,6 +153,12 @@ final class Reclaimer {
             isRunning = true;
             pacer.scheduleFirstStep(this::runJob);
         }
+    }
+
+    private boolean hasPurgedCopy(Garbage garbage) {
+        return IntStream.range(0, garbage.getLength())
+                .mapToObj(garbage::findCopyAt)
+                .anyMatch(copy -> copy != null && context.isPurged(copy.digest()));
     }
 
     /** Keeps the largest small segments, half of the limit, so that a merge writes little and is not repeated at each seal. */
@@ -145,7 +180,7 @@ final class Reclaimer {
 
     private boolean isSmall(Segment segment) {
         return segment.isSealed
-                && !segment.hasUnreadPages
+                && !segment.isRetained()
                 && segment.liveBytes > 0
                 && segment.liveBytes < context.options().segmentBytes() / 4
                 && segment.liveCount < ActiveSegment.MAX_RECORD_COUNT / 4;
@@ -181,8 +216,8 @@ final class Reclaimer {
             }
         } else {
             context.segments().markClean(segment);
-            if (!segment.isSealed || segment.hasUnreadPages) {
-                // Sealing, or the next recovery, marks it dirty again.
+            if (!segment.isSealed || segment.isRetained()) {
+                // Sealing, the end of its retention, or the next recovery marks it dirty again.
                 pacer.scheduleStep(0, this::runJob);
             } else if (segment.liveBytes == 0) {
                 deallocateSegment(segment, 0);

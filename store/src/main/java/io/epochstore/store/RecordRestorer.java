@@ -94,6 +94,18 @@ final class RecordRestorer {
         });
     }
 
+    /** Adds the blobs of {@code summary} on which a pending claim may depend. Has the precondition of {@link #addRecords}. */
+    void addUnclaimedContent(SegmentSummary summary) {
+        for (int recordIndex = 0; recordIndex < summary.getCopyCount(); recordIndex++) {
+            Copy location = summary.getCopy(recordIndex);
+            if (!location.isClaimRecord()
+                    && pendingRecords.containsKey(location.digest())
+                    && index.findCopy(location.digest()) == null) {
+                listRecords(location.digest()).add(new FoundRecord(location, summary.getClaim(recordIndex)));
+            }
+        }
+    }
+
     /** Tries each pending digest once, one at a time, and then runs {@code callback}. */
     void restoreRecords(Runnable callback) {
         restoreDigests(List.copyOf(pendingRecords.keySet()).iterator(), callback);
@@ -115,6 +127,10 @@ final class RecordRestorer {
     }
 
     private void restoreDigest(Digest digest, Consumer<Boolean> callback) {
+        if (pendingRecords.get(digest) instanceof List<FoundRecord> records) {
+            records.removeIf(record -> !record.location().isClaimRecord()
+                    && !context.segments().hasSegment(record.location().segmentId()));
+        }
         FoundRecord record = findContentRecord(digest);
         if (record == null) {
             readableDigests.remove(digest);

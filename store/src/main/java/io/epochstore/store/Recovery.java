@@ -1,5 +1,6 @@
 package io.epochstore.store;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
@@ -65,6 +66,9 @@ final class Recovery {
     private final Set<Integer> unopenedSegmentIds = new HashSet<>();
     private final Map<Integer, BitSet> unreadPages = new TreeMap<>();
 
+    private final Map<Digest, Long> purgeCutoffs;
+    private final Set<Integer> purgedSegmentIds = new HashSet<>();
+
     /** A record with a lower sequence was durable, and so may have been acknowledged. */
     private final long durableSequenceLimit;
 
@@ -75,6 +79,7 @@ final class Recovery {
         this.disk = disk;
         format = new RecordFormat(identity.secret());
         hasCheckpoint = checkpoint != null;
+        purgeCutoffs = checkpoint == null ? Map.of() : checkpoint.cutoffs().byDigest();
         space = new SpaceAccount(options);
         commitRange = CommitRange.load(disk);
         // Without a checkpoint, a punched record cannot be told from a damaged one. All partitions are lost then.
@@ -86,7 +91,8 @@ final class Recovery {
                 this::getCondition);
     }
 
-    Result recoverFiles(List<String> fileNames) throws IOException {
+    /** With {@code mayHaveClaimRecords}, an unread page may have the only claim on content in another file. */
+    Result recoverFiles(List<String> fileNames, boolean mayHaveClaimRecords) throws IOException {
         NavigableSet<Integer> segmentIds = new TreeSet<>();
         for (String name : fileNames) {
             FileNames.parseSegmentId(name).ifPresent(segmentIds::add);
@@ -119,7 +125,12 @@ final class Recovery {
             }
         });
         for (Segment segment : segments.listSegments()) {
-            if (segment.liveBytes == 0 || segment.liveBytes < summarizedBytes.getOrDefault(segment.id, 0L)) {
+            boolean hasUnindexedRecord = segment.liveBytes < summarizedBytes.getOrDefault(segment.id, 0L);
+            segment.hasUnclaimedContent = hasUnindexedRecord
+                    && mayHaveClaimRecords
+                    && !unreadPages.isEmpty()
+                    && !purgedSegmentIds.contains(segment.id);
+            if (segment.liveBytes == 0 || hasUnindexedRecord) {
                 segments.markDirty(segment);
             }
         }
@@ -155,6 +166,9 @@ final class Recovery {
             Copy copy = summary.getCopy(index);
             builder.addRecord(copy, summary.getClaim(index));
             byteCount += copy.getDiskBytes();
+            if (!purgeCutoffs.isEmpty() && purgeCutoffs.containsKey(copy.digest())) {
+                purgedSegmentIds.add(segment.id);
+            }
         }
         summarizedBytes.put(segment.id, byteCount);
     }

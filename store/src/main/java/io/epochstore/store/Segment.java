@@ -29,6 +29,9 @@ final class Segment {
     /** Whether recovery could not read all of it. It may hold records that the index lacks, so it is not reclaimed. */
     boolean hasUnreadPages;
 
+    /** Whether it has records that recovery did not index, while a claim on one of them may be in an unread page. */
+    boolean hasUnclaimedContent;
+
     Segment(int id) {
         this.id = id;
     }
@@ -43,6 +46,11 @@ final class Segment {
         liveBytes -= record.getDiskBytes();
         liveClaimBytes -= record.isClaimRecord() ? record.getDiskBytes() : 0;
         liveCount--;
+    }
+
+    /** Whether it must not be reclaimed, since records that the index lacks may be live. A purge overrides a mere possibility. */
+    boolean isRetained() {
+        return hasUnreadPages || (hasUnclaimedContent && !hasPurgedRecord);
     }
 
     long getAllocatedBytes() {

@@ -3,6 +3,7 @@ package io.epochstore.store;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.SegmentScanner;
+import io.epochstore.store.format.SegmentSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,7 +64,8 @@ final class SegmentRescanner {
         }
     }
 
-    private boolean hasWork() {
+    /** Returns whether a page is still unread, or a record that was found is not yet restored. */
+    boolean hasWork() {
         return !unreadPagesBySegmentId.isEmpty() || restorer.hasPendingRecords();
     }
 
@@ -97,8 +99,30 @@ final class SegmentRescanner {
         BitSet unreadPages = unreadPagesBySegmentId.getOrDefault(segmentId, new BitSet());
         context.tasks().submit(context.executors().read(), () -> tryScanSegment(segmentId, unreadPages), scan -> {
             scan.ifPresent(result -> applyScan(segmentId, result));
-            rescanSegments(segmentIds, callback);
+            Iterator<Segment> segments = context.segments().listSegments().stream()
+                    .filter(segment -> scan.isPresent() && segment.hasUnclaimedContent)
+                    .toList()
+                    .iterator();
+            findUnclaimedContent(segments, () -> rescanSegments(segmentIds, callback));
         });
+    }
+
+    /** Passes the records of {@code segments} to the restorer, since the claims that a scan has found may need them. */
+    private void findUnclaimedContent(Iterator<Segment> segments, Runnable callback) {
+        if (!segments.hasNext() || !restorer.hasPendingRecords()) {
+            callback.run();
+            return;
+        }
+        int segmentId = segments.next().id;
+        context.tasks()
+                .submit(
+                        context.executors().read(),
+                        () -> Optional.ofNullable(SegmentSummary.load(context.disk(), segmentId)),
+                        summary -> {
+                            summary.ifPresent(restorer::addUnclaimedContent);
+                            findUnclaimedContent(segments, callback);
+                        },
+                        _ -> findUnclaimedContent(segments, callback));
     }
 
     /** Returns nothing if all {@code unreadPages} still fail, or the scan does. Blocks. */

@@ -91,18 +91,19 @@ public final class SegmentStore implements BlobStore {
         MirroredFile checkpointFile = new MirroredFile(disk, FileNames.CHECKPOINT);
         byte[] checkpointBytes = checkpointFile.load();
         Checkpoint checkpoint = checkpointBytes == null ? null : Checkpoint.decode(checkpointBytes);
-        Recovery.Result recovered = new Recovery(disk, options, identity, checkpoint).recoverFiles(fileNames);
-
-        index = recovered.index();
-        SpaceAccount space = recovered.space();
-        DiskTasks tasks = new DiskTasks(loop, () -> space.setFileSystemFreeBytes(0));
-        RecordFormat format = new RecordFormat(identity.secret());
         // The two files are saved independently, and a checkpoint in an older format would drop the cutoffs.
         FormatVersion version = new FormatVersion(
                 Math.max(
                         storedIdentity.formatVersion(),
                         checkpointBytes == null ? 0 : Checkpoint.getVersion(checkpointBytes)),
                 identity.tagKey());
+        Recovery.Result recovered =
+                new Recovery(disk, options, identity, checkpoint).recoverFiles(fileNames, version.hasClaims());
+
+        index = recovered.index();
+        SpaceAccount space = recovered.space();
+        DiskTasks tasks = new DiskTasks(loop, () -> space.setFileSystemFreeBytes(0));
+        RecordFormat format = new RecordFormat(identity.secret());
         space.setRenewableClaimCount(
                 () -> version.hasClaims() ? recovered.index().getLiveClaimCount() : 0);
         context = new StoreContext(
@@ -135,7 +136,11 @@ public final class SegmentStore implements BlobStore {
         verifier.setRescanAction(rescanner::awaitPass);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
-        recovered.unindexedFiles().forEach(reclaimer::addReleasedRecords);
+        boolean mayHaveUnreadClaims =
+                version.hasClaims() && !recovered.unreadPages().isEmpty();
+        recovered
+                .unindexedFiles()
+                .forEach(mayHaveUnreadClaims ? reclaimer::addUnclaimedFiles : reclaimer::addReleasedRecords);
         indexTasks = new IndexTasks(context);
     }
 
@@ -589,6 +594,9 @@ public final class SegmentStore implements BlobStore {
                 indexTasks.startSweep();
                 reclaimer.poll();
                 rescanner.poll();
+                if (!rescanner.hasWork()) {
+                    reclaimer.releaseUnclaimedContent();
+                }
                 readWatchdog.checkProgress(MAINTENANCE_INTERVAL_NANOS);
                 handles.closeIdleDescriptors();
                 scheduleMaintenance();

@@ -3,6 +3,7 @@ package io.epochstore.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Claim;
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.store.format.FileNames;
@@ -108,6 +109,40 @@ final class RescanTest {
     }
 
     @Test
+    void restoresUnreadClaimWhoseContentIsInAnotherSegment() {
+        TestBlob ended = TestBlob.createRandom(fixture.random, 100_000);
+        fixture.writeBlob(ended, FIRST);
+        restartWithUnreadOnlyClaim(blob);
+        clearFaultsAndAwaitRescan();
+        assertRestored(OTHER);
+        fixture.runForSeconds(60);
+        assertThat(fixture.listFilesWithBlob(ended)).isEmpty();
+        fixture.restartAfterPowerLoss();
+        assertRestored(OTHER);
+    }
+
+    @Test
+    void keepsFileOfUnreadClaimForTheNextStart() {
+        TestBlob large = TestBlob.createRandom(fixture.random, Limits.CHUNK_BYTES + 1);
+        fixture.writeBlob(large, FIRST);
+        restartWithUnreadOnlyClaim(large);
+        clearFaultsAndAwaitRescan();
+        fixture.restart();
+        assertThat(fixture.isReadable(large)).isTrue();
+        assertThat(fixture.store.listClaims(large.digest())).containsExactly(OTHER);
+    }
+
+    @Test
+    void purgeRemovesContentThatWasKeptForUnreadClaim() {
+        restartWithUnreadOnlyClaim(blob);
+        fixture.raiseCutoffs(StoreFixture.createPurge(blob.digest(), 100));
+        fixture.runForSeconds(2);
+        fixture.restart();
+        fixture.runForSeconds(60);
+        assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+    }
+
+    @Test
     void replacesCopyThatIsDamagedElsewhere() {
         restartAndDamageNewCopy();
 
@@ -188,6 +223,18 @@ final class RescanTest {
         fixture.appendClaim(blob, OTHER);
         restartWithUnreadablePage(blob);
         assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.DAMAGED);
+    }
+
+    /** Ends the first claim of {@code claimed}, and makes the page with its second claim unreadable for a minute. */
+    private void restartWithUnreadOnlyClaim(TestBlob claimed) {
+        fixture.restart();
+        fixture.appendClaim(claimed, OTHER);
+        TestBlob neighbor = fixture.storeBlob(10);
+        fixture.storeBlob(8192);
+        fixture.raiseCutoffs(StoreFixture.createCutoff(FIRST.namespaceId(), FIRST.generation() + 1));
+        restartWithUnreadablePage(neighbor);
+        fixture.runForSeconds(60);
+        assertThat(fixture.getCopyState(claimed)).isEqualTo(CopyState.ABSENT);
     }
 
     private void restartAndDamageNewCopy() {
