@@ -1,6 +1,6 @@
 # A maintenance is accepted with one live copy, because a tail omits a duplicate write
 
-**Open.** Found by a search of random seeds: seed 12203670 violates `SAFE_REMOVAL` at 773cfb31 (`bin/simulate --trace --seed 12203670 --count 1`).
+**Found by** a search of random seeds: seed 12203670 violates `SAFE_REMOVAL` at 773cfb31 (`bin/simulate --trace --seed 12203670 --count 1`).
 
 **Symptom.** A maintenance of E is accepted while a saved blob is only on A and E.
 
@@ -15,10 +15,16 @@
 For the maintenance, F's `SyncProbe` pulls E's tail, which is empty. It takes E and itself for a cover of both of its sets (P5a) and confirms, so `CopyRule` counts A and F. A tail is assumed to list all of the source's writes
 since its start, which is false for an acknowledged duplicate. D and B, which had left, need only a cover of their own sets.
 
-Being safe to stop needs synced epochs, and so whole logs. Whether the lag of a joining member or substitute, and the counts in status, have the same gap was not tested.
+Being safe to stop needs synced epochs, and so whole logs. The lag of a joining member, and so the counts in status, rest on the same tails.
 
-**Options.** None was built.
+**Fix.** A tail starts after the last entry that a second member of the current set was known to hold, instead of at the log's end. A puller states that with its
+cursor (`holdsEarlierEntries`). Each earlier entry is then as good as a saved write of an earlier set, whose copies are counted without the joining member. A source
+that knows no such position says that its tail proves nothing. Writes and existence checks are unchanged. A substitute copies at most the last page that its peers have pulled, unless they lag.
 
-- A member that acknowledges a copy whose entry precedes one of its tail starts first appends a claim record, so that the tail lists it. That costs an fsync for such duplicates, only while a partition is unsettled. It must include the existence checks that complete a write.
-- The source lists such digests from memory with its tail. A restart already ends a tail.
+**Test.** `SyncProbeTest.substituteFetchesABlobThatADuplicateWriteHasSaved`.
+
+**Rejected.**
+
+- A member that acknowledges a copy whose entry precedes one of its tail starts first appends a claim record, so that the tail lists it. That costs an fsync for such duplicates, only while a partition is unsettled. It must include the existence checks that complete a write, so a substitute would copy every checked blob.
+- The source lists such digests from memory with its tail. The list grows for as long as a substitute serves.
 - Requiring the tails of both peers closes this schedule, but not the one in which both had `x` before their tails began.

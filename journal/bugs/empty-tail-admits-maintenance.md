@@ -16,9 +16,12 @@ Both of those tails omit writes that it has acknowledged.
 **Fix.** The source states the first epoch whose writes a tail lists (`LogPages.tailEpochs`), and the tail counts only for sets that began then or later.
 A member whose backfill has ended continues from its cursors. A node of 0.3.0 states no epoch, so its tail proves nothing.
 
+That first fix left a substitute without any way to confirm beside a late tail, so `status` advised a retire that was always refused (seed 12202979 at commit 353fb487).
+Now a member pulls whole logs if its tails have given no cover after 500 ms.
+
 **Rejected.**
 
 - Comparing the puller's map with the source's. A map does not show when a source began to keep a tail.
 - Keeping a tail during a backfill. The substitute would copy the whole partition from it.
 
-**Test.** `SyncProbeTest.joiningMemberDoesNotConfirmWhenItsBackfillEndsDuringTheProbe` and `substituteDoesNotConfirmByTheTailOfAMemberThatWasBeingBackfilled`.
+**Test.** `SyncProbeTest.joiningMemberDoesNotConfirmWhenItsBackfillEndsDuringTheProbe` and the two `substituteReadsTheWholeLog` cases.

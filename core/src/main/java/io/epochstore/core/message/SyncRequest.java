@@ -22,8 +22,17 @@ public sealed interface SyncRequest extends Request {
      * Where a pull of one partition continues.
      *
      * @param isTailOnly whether a pull from the start skips the entries from before the puller became a substitute
+     * @param holdsEarlierEntries whether the puller, in the request's epoch, holds every entry up to {@code position}
      */
-    record Cursor(int partition, LogPosition position, boolean isTailOnly) {}
+    record Cursor(
+            int partition,
+            LogPosition position,
+            boolean isTailOnly,
+            @Since(4) boolean holdsEarlierEntries) {
+        public Cursor(int partition, LogPosition position, boolean isTailOnly) {
+            this(partition, position, isTailOnly, false);
+        }
+    }
 
     /** Says that the sender's logs of these partitions have grown. Answered by {@link Response.Done}. */
     @Tag(21)

@@ -40,6 +40,10 @@ final class AssignedPartitions {
         return (BitSet) formerPartitions.clone();
     }
 
+    boolean contains(int partition) {
+        return partitions.get(partition);
+    }
+
     void forEach(IntConsumer action) {
         partitions.stream().forEach(action);
     }

@@ -290,7 +290,9 @@ final class LogPuller {
         PartitionSync sync = source.owner;
         LogPosition start =
                 source.isTail ? source.tailCursor : context.store().getCursor(sync.partition, source.nodeId);
-        return new Cursor(sync.partition, Objects.requireNonNullElse(source.scanPosition, start), source.isTail);
+        return source.scanPosition == null
+                ? new Cursor(sync.partition, start, source.isTail, !source.isTail)
+                : new Cursor(sync.partition, source.scanPosition, source.isTail);
     }
 
     private void handlePage(Source source, LogPages answer, LogPage page) {

@@ -63,6 +63,9 @@ final class LogServer {
                 return context.view().createFailure(ErrorCode.INVALID_REQUEST, "unknown partition=" + partition);
             }
             LogPosition position = cursor.position();
+            if (cursor.holdsEarlierEntries()) {
+                tailStarts.recordPeerPosition(partition, request.pullerId(), request.epoch(), position);
+            }
             if (cursor.isTailOnly() && position.equals(LogPosition.START)) {
                 TailStarts.Start start = tailStarts.getStart(partition, request.pullerId());
                 position = start.position();

@@ -1,5 +1,7 @@
 package io.epochstore.node.sync;
 
+import static io.epochstore.node.sync.TailStarts.Start.UNKNOWN_EPOCH;
+
 import io.epochstore.core.LogPosition;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
@@ -30,9 +32,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of P8's admission: it shows that this node holds every blob that its sets had saved when the request arrived. It
@@ -40,7 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyncProbe {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
+
+    /** How long the other peers' tails get to complete a cover, before a peer's whole log is pulled. */
+    private static final long WHOLE_LOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The position in one peer's log, which lists the writes of {@code firstEpoch} and later epochs from where the probe began. */
     private record Pull(Cursor cursor, long firstEpoch) {
@@ -60,6 +64,7 @@ final class SyncProbe {
     /** For each partition without a cover yet, the nodes whose blobs this node holds, each with the first epoch of those. */
     private final Map<Integer, Map<Integer, Long>> pulledLogsByPartition = new HashMap<>();
 
+    private final Map<Integer, Queue<Pull>> wholeLogPullsByPeerId = new HashMap<>();
     private final Set<Integer> syncedPartitions = new TreeSet<>();
     private boolean isFinished;
 
@@ -211,8 +216,12 @@ final class SyncProbe {
             }
             if (!page.isAtEnd()) {
                 queue.add(new Pull(new Cursor(partition, page.lastPosition(), cursor.isTailOnly()), pull.firstEpoch()));
-            } else if (recordPulledLog(partition, peerId, pull.firstEpoch()) && pulledLogsByPartition.isEmpty()) {
-                sendResponse();
+            } else if (recordPulledLog(partition, peerId, pull.firstEpoch())) {
+                if (pulledLogsByPartition.isEmpty()) {
+                    sendResponse();
+                }
+            } else if (cursor.isTailOnly()) {
+                scheduleWholeLogPull(partition, peerId);
             }
             completion.run();
         };
@@ -223,6 +232,19 @@ final class SyncProbe {
                     !cursor.isTailOnly() && !CopyRule.holdsEndedSets(map, map.getAssignment(partition), self.id());
             fetcher.fetchBlobs(partition, lacking, BlobSource.findNode(map, peerId), isRepair, completePage);
         }
+    }
+
+    private void scheduleWholeLogPull(int partition, int peerId) {
+        Queue<Pull> pulls = wholeLogPullsByPeerId.get(peerId);
+        if (pulls == null) {
+            pulls = new ArrayDeque<>();
+            wholeLogPullsByPeerId.put(peerId, pulls);
+            context.loop()
+                    .schedule(
+                            WHOLE_LOG_DELAY_NANOS,
+                            () -> sendPull(peerId, Objects.requireNonNull(wholeLogPullsByPeerId.remove(peerId))));
+        }
+        pulls.add(createPull(partition, peerId, false));
     }
 
     /** Returns whether the log of {@code nodeId} completes a cover. */
@@ -243,18 +265,19 @@ final class SyncProbe {
     /** Whether the pulled logs list the writes of every set for which {@link CopyRule} may count this node. */
     private boolean hasCover(int partition, Map<Integer, Long> firstEpochsByNodeId) {
         Assignment assignment = map.getAssignment(partition);
-        Stream<CoverRule.@Nullable Clause> clauses = streamOwnSets(partition)
-                .map(set -> CoverRule.findClause(
-                        map,
-                        assignment,
-                        set,
-                        id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) <= set.startEpoch()));
+        IntPredicate hasWholeLog = id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) == 0;
         if (isJoining(partition)) {
-            return clauses.allMatch(clause -> clause == CoverRule.Clause.TWO_INTACT_MEMBERS);
+            return streamOwnSets(partition).allMatch(set -> {
+                IntPredicate listsWrites =
+                        id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) <= set.startEpoch();
+                return CoverRule.findClause(map, assignment, set, listsWrites) == CoverRule.Clause.TWO_INTACT_MEMBERS
+                        || CoverRule.findClause(map, assignment, set, hasWholeLog) != null;
+            });
         }
         return assignment.getSyncedEpoch(self.id()) > ReportRule.UNCOVERED_SYNCED_EPOCH
-                ? clauses.allMatch(Objects::nonNull)
-                : CoverRule.coversAllSets(map, assignment, firstEpochsByNodeId::containsKey);
+                ? streamOwnSets(partition)
+                        .allMatch(set -> CoverRule.findClause(map, assignment, set, hasWholeLog) != null)
+                : CoverRule.coversAllSets(map, assignment, hasWholeLog);
     }
 
     private void sendResponse() {

@@ -8,6 +8,7 @@ import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest.SyncPartitions;
 import java.io.IOException;
@@ -83,23 +84,41 @@ class SyncProbeTest extends SyncTestBase {
     }
 
     @Test
-    void substituteDoesNotConfirmByTheTailOfAMemberThatWasBeingBackfilled() throws IOException {
-        startNode(4);
-        waitUntil(() -> nodes.get(4).getReportedEpoch() > 0);
-        ReplicaSet current = ReplicaSet.create(List.of(3, 4, 2), ledger.getEpoch() + 1, 0);
-        ReplicaSet previous = ReplicaSet.create(List.of(0, 1, 2), firstEpoch, current.startEpoch());
-        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2), List.of(4), firstEpoch));
-        network.partition(List.of(getEndpoint(4)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(2)));
+    void substituteReadsTheWholeLogOfAMemberThatIsBeingBackfilled() throws IOException {
+        addSubstituteBesideBackfill();
         List<Digest> digests = appendBlobs(1, 100, 2, 3);
-        assertThat(syncPartition(4)).isEmpty();
-
-        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2, 3), List.of(4), firstEpoch));
-        assertThat(syncPartition(4)).isEmpty();
-        assertThat(digests).noneMatch(digest -> holds(4, digest));
-
-        network.healPartitions();
         assertThat(syncPartition(4)).containsExactly(PARTITION);
         assertThat(digests).allMatch(digest -> holds(4, digest));
+    }
+
+    @Test
+    void substituteReadsTheWholeLogOfAMemberWhoseTailBeganLate() throws IOException {
+        Assignment assignment = addSubstituteBesideBackfill();
+        List<Digest> digests = appendBlobs(1, 100, 2, 3);
+        runSeconds(3);
+        publish(new Assignment(
+                assignment.current(), assignment.previous(), listSynced(0, 1, 2, 3), List.of(4), firstEpoch));
+
+        assertThat(syncPartition(4)).containsExactly(PARTITION);
+        assertThat(digests).allMatch(digest -> holds(4, digest));
+    }
+
+    @Test
+    void substituteFetchesABlobThatADuplicateWriteHasSaved() {
+        List<Digest> oldDigests = appendBlobs(3, 100, 0, 1, 2);
+        runSeconds(5);
+        network.partition(List.of(getEndpoint(1)), List.of(getEndpoint(0), getEndpoint(2), getEndpoint(3)));
+        assertThat(call(1, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        long epoch = replaceNode0WithNode3(List.of(3));
+        network.healPartitions();
+        network.partition(List.of(getEndpoint(0), getEndpoint(2)), List.of(getEndpoint(1), getEndpoint(3)));
+        for (int nodeId : List.of(1, 2)) {
+            assertThat(call(nodeId, new Put(epoch, DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        }
+
+        assertThat(syncPartition(3)).containsExactly(PARTITION);
+        assertThat(holds(3, DIGEST)).isTrue();
+        assertThat(oldDigests).noneMatch(digest -> holds(3, digest));
     }
 
     @Test
@@ -121,6 +140,17 @@ class SyncProbeTest extends SyncTestBase {
 
         assertThat(syncPartition(2)).containsExactly(PARTITION);
         assertThat(digests).allMatch(digest -> holds(2, digest));
+    }
+
+    /** Node 3 is being backfilled, and is the only peer that the substitute, node 4, reaches. */
+    private Assignment addSubstituteBesideBackfill() throws IOException {
+        startNode(4);
+        waitUntil(() -> nodes.get(4).getReportedEpoch() > 0);
+        ReplicaSet current = ReplicaSet.create(List.of(3, 4, 2), ledger.getEpoch() + 1, 0);
+        ReplicaSet previous = ReplicaSet.create(List.of(0, 1, 2), firstEpoch, current.startEpoch());
+        publish(new Assignment(current, List.of(previous), listSynced(0, 1, 2), List.of(4), firstEpoch));
+        network.partition(List.of(getEndpoint(4)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(2)));
+        return ledger.getMap().getAssignment(PARTITION);
     }
 
     private List<Integer> syncPartition(int nodeId) {
