@@ -41,4 +41,4 @@ node repeats a report in its heartbeats until `ReportRule`, the same function th
 
 **One epoch for the whole map.** Comparing a write's epoch only with its partition's set would spare most `STALE_EPOCH`
 refusals. It was left out: the promise is that replicas refuse a stale epoch, and a refusal delays only the writes in
-flight at an epoch change.
+flight at an epoch change. That failed on 240 machines, and [partition-epochs](partition-epochs.md) replaces it.

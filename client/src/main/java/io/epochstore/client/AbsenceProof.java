@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * P6: the "absent" answers for one digest at exactly the epoch of one map, and what they prove. It is a pure function of the
+ * P6: the "absent" answers for one digest that count for one map, and what they prove. It is a pure function of the
  * map and the answers, and knows nothing of which nodes are asked, or when. Reads and existence checks share it.
  */
 final class AbsenceProof {
@@ -34,9 +34,10 @@ final class AbsenceProof {
      * process of one name or a declared loss lets writes bypass all three members, whose clocks may have stopped meanwhile.
      *
      * @param freshEpoch the result of a linearizable ledger read that began after the operation did, or 0
+     * @param unchangedEpoch that of the newest map that is known to agree with this one on the partition
      */
-    boolean provesAbsent(long freshEpoch) {
-        boolean isMapFresh = freshEpoch == map.epoch();
+    boolean provesAbsent(long freshEpoch, long unchangedEpoch) {
+        boolean isMapFresh = freshEpoch >= map.epoch() && freshEpoch <= unchangedEpoch;
         return isMapFresh && isCovered();
     }
 

@@ -120,7 +120,7 @@ final class ExistenceCheck extends LookupOperation {
         boolean mayOmitContent = routedNamespace.hasRetention()
                 && (evidence == Evidence.CONTENT || evidence == Evidence.CONTENT_WITHOUT_MAJORITY);
         for (Entry entry : entries) {
-            if (entry.isOpen && (entry.answers == null || entry.answers.route.getEpoch() != routedEpoch)) {
+            if (entry.isOpen && (entry.answers == null || !entry.answers.followMap(context.router))) {
                 entry.needsAllMembers = mayOmitContent && (entry.answers == null || entry.needsAllMembers);
                 entry.answers = new ReplicaAnswers(Objects.requireNonNull(context.router.findRoute(entry.digest)));
             }
@@ -222,12 +222,16 @@ final class ExistenceCheck extends LookupOperation {
             boolean isLeaseOptional =
                     evidence == Evidence.CONTENT_WITHOUT_MAJORITY && !routedNamespace.hasFencedChecks();
             List<Digest> digests = new ArrayList<>(queries.size());
-            queries.forEach(digestQuery -> digests.add(digestQuery.entry().digest));
+            long minEpoch = 0;
+            for (DigestQuery digestQuery : queries) {
+                digests.add(digestQuery.entry().digest);
+                minEpoch = Math.max(minEpoch, digestQuery.answers().route.getMinAnswerEpoch());
+            }
             group.peer()
                     .sendRequest(
                             Lane.INTERACTIVE,
                             new CheckDigests(
-                                    routedEpoch, routedNamespace.id(), digests, group.shouldVerify(), isLeaseOptional),
+                                    minEpoch, routedNamespace.id(), digests, group.shouldVerify(), isLeaseOptional),
                             isLeaseOptional ? LARGE_COPY_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                             response -> handleResponse(queries, response));
         });
@@ -244,15 +248,22 @@ final class ExistenceCheck extends LookupOperation {
         Holdings accepted = null;
         if (!(response instanceof Holdings reported) || reported.holdings().size() != queries.size()) {
             recordFailure(convertToFailure(response));
-        } else if (checkEpoch(reported.epoch(), queries.getFirst().answers().route)) {
+        } else {
+            awaitAnswerEpoch(reported.epoch());
             accepted = reported;
         }
         for (int index = 0; index < queries.size(); index++) {
             DigestQuery digestQuery = queries.get(index);
-            Answer answer = accepted == null
-                    ? Answer.FAILED
-                    : convertToAnswer(accepted.holdings().get(index));
-            digestQuery.answers().recordAnswer(digestQuery.peerIndex(), answer);
+            ReplicaAnswers answers = digestQuery.answers();
+            if (accepted == null) {
+                answers.recordAnswer(digestQuery.peerIndex(), Answer.FAILED);
+            } else {
+                answers.followMap(context.router);
+                answers.recordAnswer(
+                        digestQuery.peerIndex(),
+                        convertToAnswer(accepted.holdings().get(index)),
+                        accepted.epoch());
+            }
             advanceEntry(digestQuery.entry());
         }
         sendRequests();

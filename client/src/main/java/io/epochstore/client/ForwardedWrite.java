@@ -99,6 +99,12 @@ final class ForwardedWrite extends ClientOperation {
         return null;
     }
 
+    /** Returns 0 below version 4. */
+    private long getPartitionEpoch() {
+        Route route = context.router.findRoute(digest);
+        return route != null && route.getMap().hasVersion4Rules() ? route.getPartitionEpoch() : 0;
+    }
+
     /** The request to a silent member times out on the forwarder before this one does. */
     private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
         hasSentContent |= write instanceof PayloadCarrier;
@@ -143,7 +149,8 @@ final class ForwardedWrite extends ClientOperation {
         @Override
         void sendCommit(long uploadId) {
             boolean isFirstRequest = uploadId == 0;
-            var commit = new BlobRequest.Commit(context.router.getEpoch(), namespaceId, digest, uploadId, 0, true);
+            var commit = new BlobRequest.Commit(
+                    context.router.getEpoch(), namespaceId, digest, uploadId, 0, true, getPartitionEpoch());
             sendWrite(commit, isFirstRequest ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS, response -> {
                 if (isFirstRequest && acceptContentNeeded(response)) {
                     sendNextRequest();
@@ -167,7 +174,7 @@ final class ForwardedWrite extends ClientOperation {
                 return;
             }
             sendWrite(
-                    new BlobRequest.Put(context.router.getEpoch(), namespaceId, digest, content),
+                    new BlobRequest.Put(context.router.getEpoch(), namespaceId, digest, content, getPartitionEpoch()),
                     size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                     response -> {
                         recordPutResponse(response);

@@ -1,7 +1,6 @@
 package io.epochstore.client;
 
 import io.epochstore.client.ReplicaAnswers.Answer;
-import io.epochstore.client.routing.Route;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response.Failure;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +16,7 @@ abstract class LookupOperation extends ClientOperation {
     /** Whether {@code answers} prove the blob absent. Starts the ledger read at the first "absent", to overlap the other requests. */
     final boolean checkAbsence(ReplicaAnswers answers) {
         FreshEpochRead read = getFreshEpochRead();
-        if (answers.getProof().provesAbsent(read.getEpoch())) {
+        if (answers.provesAbsent(read.getEpoch())) {
             context.router.recordMiss();
             // A node outside the cover may hold the only copy of a failed write, so its answer is awaited for one tick.
             return isOverdue() || !answers.expectsPromptAnswer();
@@ -27,12 +26,11 @@ abstract class LookupOperation extends ClientOperation {
         return false;
     }
 
-    /** Whether an answer at {@code answerEpoch} counts for {@code route}. If not, the operation needs a newer map. */
-    final boolean checkEpoch(long answerEpoch, Route route) {
+    /** Has the operation advanced by the next map, if an answer is ahead of the client's. */
+    final void awaitAnswerEpoch(long answerEpoch) {
         if (answerEpoch > context.router.getEpoch()) {
             awaitNewMap();
         }
-        return answerEpoch == route.getEpoch();
     }
 
     /** Returns the error of a lookup that could not be decided. */

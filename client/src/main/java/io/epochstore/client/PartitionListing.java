@@ -120,8 +120,10 @@ final class PartitionListing extends LookupOperation {
         if (!(response instanceof BlobList list) || (list.blobs().isEmpty() && !list.isAtEnd())) {
             Failure failure = convertToFailure(response);
             recordFailure(failure);
-            checkEpoch(failure.epoch(), routedAnswers.route);
-        } else if (checkEpoch(list.epoch(), routedAnswers.route)) {
+            awaitAnswerEpoch(failure.epoch());
+        } else if (list.epoch() != routedAnswers.route.getEpoch()) {
+            awaitAnswerEpoch(list.epoch());
+        } else {
             lists.add(list);
             answer = Answer.ABSENT;
         }

@@ -233,7 +233,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void askNodes() {
-        if (answers == null || answers.route.getEpoch() != context.router.getEpoch()) {
+        if (answers == null || !answers.followMap(context.router)) {
             ReplicaAnswers current = resetAnswers();
             if (current != null && !askBestNode(current)) {
                 joinQueues(current);
@@ -315,11 +315,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             return;
         }
         permitFreshEpochRetry();
-        if (isReserved && answers != null && answers.route.getEpoch() != context.router.getEpoch()) {
+        if (isReserved && answers != null && !answers.followMap(context.router)) {
             // Otherwise the reserved hedge would only repeat the request to the preferred node, at the new epoch.
             resetAnswers();
         }
-        if (answers != null && answers.route.getEpoch() == context.router.getEpoch()) {
+        if (answers != null && answers.followMap(context.router)) {
             hedge(answers, isCharged);
         }
         if (mayAddRequest()) {
@@ -449,16 +449,16 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         current.markPending(index);
         leaveQueues();
         resumeTicks();
-        sendQuery(peer, current.route.getEpoch(), response -> {
+        sendQuery(peer, current.route.getMinAnswerEpoch(), response -> {
             if (isFinished() || acceptContent(peer, response)) {
                 return;
             }
             hasTimedOut |= response instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT;
-            if (response instanceof Absent) {
+            if (response instanceof Absent absent) {
                 handleAbsentResponse();
-            }
-            if (response instanceof Absent absent && checkEpoch(absent.epoch(), current.route)) {
-                current.recordAnswer(index, Answer.ABSENT);
+                awaitAnswerEpoch(absent.epoch());
+                current.followMap(context.router);
+                current.recordAnswer(index, Answer.ABSENT, absent.epoch());
             } else {
                 current.recordAnswer(index, Answer.FAILED);
             }

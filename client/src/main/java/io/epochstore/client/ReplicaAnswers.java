@@ -2,13 +2,18 @@ package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
+import io.epochstore.client.routing.Router;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one digest's requests to the nodes of one route, from which an operation decides whom to ask next. Only answers
- * at exactly the route's epoch count. What "absent" answers prove is up to {@link AbsenceProof}.
+ * from maps that agree with the route's on the partition count. What "absent" answers prove is up to {@link AbsenceProof}.
  */
 final class ReplicaAnswers {
     /** The state of one node. */
@@ -17,12 +22,15 @@ final class ReplicaAnswers {
         EXCLUDED,
         UNASKED,
         PENDING,
-        /** An error, an answer at another epoch, or a copy in an unknown state. */
+        /** An error, an answer that does not count, or a copy in an unknown state. */
         FAILED,
         ABSENT,
         HELD,
         ACKNOWLEDGED
     }
+
+    /** An answer from an epoch that the client has yet to compare with the route's. */
+    private record EarlyAnswer(int index, Answer answer, long epoch) {}
 
     final Route route;
     private final Answer[] answers;
@@ -33,8 +41,14 @@ final class ReplicaAnswers {
     /** Created on demand, since most reads find their blob. */
     private @Nullable AbsenceProof proof;
 
+    /** The epoch of the newest map in which the route is known to be unchanged. */
+    private long unchangedEpoch;
+
+    private @Nullable List<EarlyAnswer> earlyAnswers;
+
     ReplicaAnswers(Route route) {
         this.route = route;
+        unchangedEpoch = route.getEpoch();
         answers = new Answer[route.getPeerCount()];
         wasAsked = new boolean[answers.length];
         Arrays.fill(answers, 0, route.getMemberCount(), Answer.UNASKED);
@@ -54,11 +68,44 @@ final class ReplicaAnswers {
         return wasAsked[index];
     }
 
+    /** Returns whether the answers still count in the router's newest map. If so, that includes those that were ahead of the last one. */
+    boolean followMap(Router router) {
+        if (router.getEpoch() == unchangedEpoch) {
+            return true;
+        }
+        ClusterMap map = Objects.requireNonNull(router.findMap());
+        if (map.epoch() < unchangedEpoch || !route.isUnchangedIn(map)) {
+            return false;
+        }
+        unchangedEpoch = map.epoch();
+        List<EarlyAnswer> candidates = Objects.requireNonNullElse(earlyAnswers, List.of());
+        earlyAnswers = null;
+        candidates.forEach(early -> recordAnswer(early.index, early.answer, early.epoch));
+        return true;
+    }
+
+    /** Records an answer from a node at {@code epoch}. One that is ahead counts as a failure until {@link #followMap} has reached it. */
+    void recordAnswer(int index, Answer answer, long epoch) {
+        if (epoch > unchangedEpoch) {
+            earlyAnswers = Objects.requireNonNullElseGet(earlyAnswers, ArrayList::new);
+            earlyAnswers.add(new EarlyAnswer(index, answer, epoch));
+        }
+        recordAnswer(index, epoch >= route.getMinAnswerEpoch() && epoch <= unchangedEpoch ? answer : Answer.FAILED);
+    }
+
+    /** A failure does not replace an early answer of the same node that has counted since. */
     void recordAnswer(int index, Answer answer) {
-        answers[index] = answer;
+        if (answer != Answer.FAILED || answers[index] == Answer.PENDING) {
+            answers[index] = answer;
+        }
         if (answer == Answer.ABSENT) {
             getProof().recordAbsent(route.getPeer(index).getNodeId());
         }
+    }
+
+    /** P6: whether the answers prove the blob absent, given the result of a ledger read. */
+    boolean provesAbsent(long freshEpoch) {
+        return getProof().provesAbsent(freshEpoch, unchangedEpoch);
     }
 
     AbsenceProof getProof() {
@@ -159,7 +206,7 @@ final class ReplicaAnswers {
         return hasUnaskedNode;
     }
 
-    /** P3: two current members have acknowledged a durable copy in one epoch. */
+    /** P3: two current members have acknowledged a durable copy in one partition epoch. */
     boolean provesSaved() {
         return countAnswers(Answer.ACKNOWLEDGED) >= ReplicaSet.WRITE_QUORUM;
     }

@@ -32,7 +32,14 @@ final class ReplicaWrite extends WriteSequence {
     private Peer peer;
     private State state = State.IDLE;
 
+    /** This and the other epochs, but {@link #requestEpoch}, are partition epochs, unless the write has a fixed epoch. */
     private long attemptEpoch = -1;
+
+    private long requestEpoch;
+
+    /** What the requests carry: {@link #attemptEpoch}, or 0 if the node may accept them only in {@link #requestEpoch}. */
+    private long requestPartitionEpoch;
+
     private boolean isRetry;
     private boolean hasSentPut;
     private boolean isCommitPending;
@@ -162,6 +169,8 @@ final class ReplicaWrite extends WriteSequence {
         isRetry = true;
         state = State.BUSY;
         attemptEpoch = epoch;
+        requestEpoch = operation.mapEpoch;
+        requestPartitionEpoch = operation.isFencedByPartition ? epoch : 0;
         sendNextRequest();
     }
 
@@ -199,12 +208,13 @@ final class ReplicaWrite extends WriteSequence {
     @Override
     void sendCommit(long uploadId) {
         Commit commit = new Commit(
-                attemptEpoch,
+                requestEpoch,
                 operation.namespaceId,
                 operation.digest,
                 uploadId,
                 Math.max(0, acknowledgedEpoch),
-                !operation.target.isRenewal());
+                !operation.target.isRenewal(),
+                requestPartitionEpoch);
         isCommitPending = true;
         peer.sendRequest(commit.getLane(), commit, computeCommitTimeoutNanos(), response -> {
             isCommitPending = false;
@@ -279,7 +289,7 @@ final class ReplicaWrite extends WriteSequence {
                 pendingPut = getTrafficClass() == TrafficClass.BULK_WRITE ? peer.createSentRequest(Lane.BULK) : null;
                 peer.sendContentRequest(
                         getTrafficClass(),
-                        new Put(attemptEpoch, operation.namespaceId, operation.digest, content),
+                        new Put(requestEpoch, operation.namespaceId, operation.digest, content, requestPartitionEpoch),
                         content.getLength(),
                         REQUEST_TIMEOUT_NANOS,
                         response -> {
@@ -300,13 +310,13 @@ final class ReplicaWrite extends WriteSequence {
         if (operation.isFinished()) {
             return;
         }
-        if (response instanceof Stored stored && stored.epoch() == attemptEpoch) {
+        if (response instanceof Stored stored && (stored.epoch() == requestEpoch || requestPartitionEpoch != 0)) {
             state = State.IDLE;
             wasAbsent |= !stored.wasPresent();
             mayHaveAddedCopy |= wasAbsent;
             acknowledgedEpoch = attemptEpoch;
             recordStored();
-            operation.handleAcknowledgment(this);
+            operation.handleAcknowledgment(this, Math.max(stored.epoch(), requestEpoch));
         } else if (acceptContentNeeded(response)) {
             state = State.IDLE;
             wasAbsent = true;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P3: one write. It goes to every live member of the current set, and is saved once two of them have acknowledged it in
- * the same epoch. A new epoch repeats it, without the content where a member already has that.
+ * the same partition epoch. A new one repeats it, without the content where a member already has that.
  *
  * <p>The operation outlives its callback while the third copy is on its way. That copy is sent again only after a stale
  * epoch, and is left to sync if the node fails or has fallen far behind.
@@ -43,6 +43,12 @@ final class WriteOperation extends ClientOperation {
     /** The ID that the namespace's name has in the newest map. */
     long namespaceId;
 
+    /** The epoch that the next requests carry. */
+    long mapEpoch;
+
+    /** Whether they carry the partition epoch too, and so are accepted in other epochs. */
+    boolean isFencedByPartition;
+
     private final long fixedEpoch;
     private final Consumer<PutResult> callback;
     private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
@@ -53,7 +59,13 @@ final class WriteOperation extends ClientOperation {
     private boolean hasAcknowledgment;
     private long firstAcknowledgmentNanos;
     private boolean isSaved;
+
+    /** The partition epoch of the acknowledgments that have saved the blob. */
     private long savedEpoch;
+
+    /** The later of the epochs of the second acknowledgment and of its request. */
+    private long reportedEpoch;
+
     private boolean isReported;
     private boolean hasFailedReplica;
 
@@ -91,9 +103,7 @@ final class WriteOperation extends ClientOperation {
     @Override
     void advance() {
         Route route = context.router.findRoute(digest);
-        // Replicas reject a write with an outdated epoch, so it waits while a newer map is being fetched.
-        if (route == null
-                || (!isSaved && !isOverdue() && (context.router.isMapBehind() || fixedEpoch > route.getEpoch()))) {
+        if (route == null || (!isSaved && !isOverdue() && needsNewerMap(route))) {
             awaitNewMap();
             return;
         }
@@ -108,7 +118,9 @@ final class WriteOperation extends ClientOperation {
         if (!admission.tryAdmit(route)) {
             return;
         }
-        long epoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
+        isFencedByPartition = fixedEpoch == NEWEST_EPOCH && route.getMap().hasVersion4Rules();
+        mapEpoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
+        long epoch = getFencingEpoch(route);
         for (int index = 0; index < ReplicaSet.SIZE && !isFinished(); index++) {
             if (route.isLive(index)) {
                 advanceMember(route, route.getPeer(index), epoch);
@@ -117,6 +129,16 @@ final class WriteOperation extends ClientOperation {
         if (!isFinished()) {
             finishIfIdle(route, epoch);
         }
+    }
+
+    /** Below version 4, replicas refuse every older epoch, so the write waits while a newer map is being fetched. */
+    private boolean needsNewerMap(Route route) {
+        return fixedEpoch > route.getEpoch() || (!route.getMap().hasVersion4Rules() && context.router.isMapBehind());
+    }
+
+    /** Returns the epoch that two acknowledgments must share. */
+    private long getFencingEpoch(Route route) {
+        return fixedEpoch == NEWEST_EPOCH ? route.getPartitionEpoch() : fixedEpoch;
     }
 
     @Override
@@ -224,7 +246,7 @@ final class WriteOperation extends ClientOperation {
         lastPongNanos = context.loop.readNanos();
     }
 
-    void handleAcknowledgment(ReplicaWrite replica) {
+    void handleAcknowledgment(ReplicaWrite replica, long storedEpoch) {
         long epoch = replica.getAcknowledgedEpoch();
         if (!hasAcknowledgment) {
             hasAcknowledgment = true;
@@ -233,6 +255,7 @@ final class WriteOperation extends ClientOperation {
         if (!isSaved && countAcknowledgments(epoch, false) >= ReplicaSet.WRITE_QUORUM) {
             isSaved = true;
             savedEpoch = epoch;
+            reportedEpoch = storedEpoch;
         }
         advance();
         if (!isSaved || isReported) {
@@ -261,7 +284,7 @@ final class WriteOperation extends ClientOperation {
         if (isSaved && !isReported) {
             isReported = true;
             boolean wasAlreadySaved = wasPresent() && !mayHaveFoundOwnCopies(savedEpoch);
-            callback.accept(new PutResult.Saved(digest, source.getSize(), savedEpoch, wasAlreadySaved));
+            callback.accept(new PutResult.Saved(digest, source.getSize(), reportedEpoch, wasAlreadySaved));
         }
     }
 
@@ -317,7 +340,7 @@ final class WriteOperation extends ClientOperation {
         return route != null
                 && IntStream.range(0, ReplicaSet.SIZE).filter(route::isLive).allMatch(index -> {
                     ReplicaWrite replica = findReplica(route.getPeer(index));
-                    return replica != null && replica.isOverQuota(route.getEpoch());
+                    return replica != null && replica.isOverQuota(getFencingEpoch(route));
                 });
     }
 

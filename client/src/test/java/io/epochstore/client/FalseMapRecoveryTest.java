@@ -40,7 +40,8 @@ class FalseMapRecoveryTest {
     void replacesAMapWhoseEpochTheLedgerHasNotCommitted() {
         cluster.client.replaceMap(createMap(1_000_000, cluster.endpoints));
 
-        failWrite();
+        assertFailed(cluster.get(Digest.compute(CONTENT)), ErrorCode.UNAVAILABLE);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.client.getEpoch()).isEqualTo(cluster.getMap().epoch());
         assertThat(cluster.put(CONTENT)).isInstanceOf(PutResult.Saved.class);

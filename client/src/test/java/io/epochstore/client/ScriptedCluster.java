@@ -95,6 +95,11 @@ final class ScriptedCluster {
                 epoch, endpoints, new Assignment(current, previous, old.syncedEpochs(), List.of(), 1));
     }
 
+    /** Commits an epoch that changes no partition. Nobody adopts it yet. */
+    void commitUnrelatedEpoch() {
+        map = ScriptedReplica.createMap(map.epoch() + 1, endpoints, map.getAssignment(0));
+    }
+
     /** Commits an epoch that has only {@code default} and {@code namespace}. Nobody adopts it yet. */
     void commitNamespace(Namespace namespace) {
         map = ScriptedReplica.createMap(map.epoch() + 1, endpoints, map.getAssignment(0))

@@ -145,10 +145,16 @@ final class ScriptedReplica implements RequestHandler {
             }
             case Read read -> readRange(read);
             case BlobRequest.ReportDamage _ -> Response.DONE;
-            case Put put -> writeBlob(put.epoch(), put.digest(), put.payload().toArray());
+            case Put put ->
+                writeBlob(
+                        put.epoch(),
+                        put.partitionEpoch(),
+                        put.digest(),
+                        put.payload().toArray());
             case Commit commit ->
                 writeBlob(
                         commit.epoch(),
+                        commit.partitionEpoch(),
                         commit.digest(),
                         hasIntactCopy(commit.digest()) ? blobs.get(commit.digest()) : joinUpload(commit.uploadId()));
             case BlobRequest.OpenUpload open -> createWindow(open.uploadId(), open.size());
@@ -221,8 +227,11 @@ final class ScriptedReplica implements RequestHandler {
         return new Content(history.getEpoch(), content.length, storedChecksum, range);
     }
 
-    private Response writeBlob(long epoch, Digest digest, byte[] content) {
-        if (epoch != catchUp(epoch)) {
+    private Response writeBlob(long requestEpoch, long partitionEpoch, Digest digest, byte[] content) {
+        long epoch = catchUp(partitionEpoch == 0 ? requestEpoch : partitionEpoch);
+        if (partitionEpoch == 0
+                ? requestEpoch != epoch
+                : partitionEpoch != history.findMap().getPartitionEpoch(0)) {
             return new Failure(ErrorCode.STALE_EPOCH, history.getEpoch(), "stale");
         }
         if (!isCurrentMember()) {

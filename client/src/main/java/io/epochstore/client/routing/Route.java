@@ -4,8 +4,10 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +27,17 @@ public final class Route {
     private final Peer[] peers;
     private final int[] ranks;
     private final int memberCount;
+    private final int partition;
+    private final long partitionEpoch;
+    private long minAnswerEpoch;
     private int localIndex = -1;
 
-    Route(ClusterMap map, Assignment assignment, @Nullable String localNodeName, Function<NodeInfo, Peer> peerLookup) {
+    Route(ClusterMap map, int partition, @Nullable String localNodeName, Function<NodeInfo, Peer> peerLookup) {
         this.map = map;
-        this.assignment = assignment;
+        this.partition = partition;
+        assignment = map.getAssignment(partition);
+        partitionEpoch = map.getPartitionEpoch(partition);
+        minAnswerEpoch = partitionEpoch;
         List<Integer> nodeIds = new ArrayList<>(assignment.listAssignedNodeIds());
         memberCount = nodeIds.size();
         nodeIds.addAll(assignment.formerHolderIds());
@@ -38,6 +46,8 @@ public final class Route {
         for (int index = 0; index < peers.length; index++) {
             NodeInfo node = map.getNode(nodeIds.get(index));
             peers[index] = peerLookup.apply(node);
+            minAnswerEpoch =
+                    Math.max(minAnswerEpoch, node.state() == NodeState.RETIRED ? map.epoch() : node.incarnation());
             if (index < ReplicaSet.SIZE && node.name().equals(localNodeName)) {
                 localIndex = index;
             }
@@ -61,6 +71,28 @@ public final class Route {
 
     public long getEpoch() {
         return map.epoch();
+    }
+
+    /** See {@link ClusterMap#getPartitionEpoch}. */
+    public long getPartitionEpoch() {
+        return partitionEpoch;
+    }
+
+    /**
+     * P6: returns the lowest epoch at which a node's answer counts. Adopting this route's map would not change that answer, since the node
+     * has the same current set, generations and incarnation.
+     */
+    public long getMinAnswerEpoch() {
+        return minAnswerEpoch;
+    }
+
+    /** P6: whether {@code laterMap} agrees with this route's map on everything that a lookup in the partition reads. */
+    public boolean isUnchangedIn(ClusterMap laterMap) {
+        return laterMap.getPartitionEpoch(partition) == partitionEpoch
+                && laterMap.getAssignment(partition).equals(assignment)
+                && Arrays.stream(peers)
+                        .map(Peer::getNodeId)
+                        .allMatch(nodeId -> map.getNode(nodeId).equals(laterMap.findNode(nodeId)));
     }
 
     /** Returns the index of the current member at which all clients read {@code digest}, so that one node caches it. */

@@ -143,7 +143,7 @@ public final class Router {
         int partition = map.getPartition(digest);
         Route route = routes[partition];
         if (route == null) {
-            route = new Route(map, map.getAssignment(partition), localNodeName, this::getPeer);
+            route = new Route(map, partition, localNodeName, this::getPeer);
             routes[partition] = route;
         }
         return route;

@@ -88,6 +88,21 @@ public record ClusterMap(
         return assignments.get(partition);
     }
 
+    /**
+     * P3: returns the last epoch that changed what a write to {@code partition} means: the current set, a generation, a purge or a
+     * declared digest. Below version 4 that is every epoch, since a recovery changes none of these there.
+     */
+    public long getPartitionEpoch(int partition) {
+        if (!hasVersion4Rules()) {
+            return epoch;
+        }
+        long declarationEpoch =
+                lostDigests.isEmpty() ? 0 : lostDigests.getLast().epoch();
+        return Math.max(
+                getAssignment(partition).current().startEpoch(),
+                Math.max(namespaces.getFenceEpoch(), declarationEpoch));
+    }
+
     public @Nullable NodeInfo findNode(int nodeId) {
         int low = 0;
         int high = nodes.size() - 1;

@@ -110,13 +110,24 @@ public sealed interface BlobRequest extends Request {
         }
     }
 
-    /** Writes a blob of up to {@link Limits#CHUNK_BYTES} (P3). Answered by {@link Response.Stored}. */
+    /**
+     * Writes a blob of up to {@link Limits#CHUNK_BYTES} (P3). Answered by {@link Response.Stored}.
+     *
+     * @param partitionEpoch that of the digest's partition in the map of {@code epoch}. The node accepts the write in any map that has the
+     *     same. With 0 it accepts the write only in {@code epoch}
+     */
     @Tag(12)
     record Put(
             long epoch,
             @Since(value = 4, isEssential = true) long namespaceId,
             Digest digest,
-            Payload payload) implements Write, InNamespace, PayloadCarrier {
+            Payload payload,
+            @Since(4) long partitionEpoch)
+            implements Write, InNamespace, PayloadCarrier {
+        public Put(long epoch, long namespaceId, Digest digest, Payload payload) {
+            this(epoch, namespaceId, digest, payload, 0);
+        }
+
         public Put(long epoch, Digest digest, Payload payload) {
             this(epoch, Claim.DEFAULT_NAMESPACE_ID, digest, payload);
         }
@@ -137,10 +148,11 @@ public sealed interface BlobRequest extends Request {
      * verifies its own copy, which takes time in proportion to the size.
      *
      * @param uploadId 0 if nothing was staged
-     * @param verifiedEpoch the epoch in which this node has already acknowledged this write, or 0. A node whose
+     * @param verifiedEpoch the partition epoch in which this node has already acknowledged this write, or 0. A node whose
      *     incarnation is not above it does not verify again, or a very large write might never fit into one epoch
      * @param mayAddClaim whether the node's own copy may gain a claim of a namespace that has no live one. If not, the request
      *     only verifies and renews, as an existence check may (R2)
+     * @param partitionEpoch as in {@link Put}
      */
     @Tag(13)
     record Commit(
@@ -149,8 +161,14 @@ public sealed interface BlobRequest extends Request {
             Digest digest,
             long uploadId,
             long verifiedEpoch,
-            @Since(4) boolean mayAddClaim)
+            @Since(4) boolean mayAddClaim,
+            @Since(4) long partitionEpoch)
             implements Write, InNamespace {
+        public Commit(
+                long epoch, long namespaceId, Digest digest, long uploadId, long verifiedEpoch, boolean mayAddClaim) {
+            this(epoch, namespaceId, digest, uploadId, verifiedEpoch, mayAddClaim, 0);
+        }
+
         public Commit(long epoch, Digest digest, long uploadId, long verifiedEpoch) {
             this(epoch, Claim.DEFAULT_NAMESPACE_ID, digest, uploadId, verifiedEpoch, false);
         }

@@ -82,9 +82,10 @@ public final class ExistenceHandler {
     /** Renews in the step that has checked the epoch, and so before any verification (R2). */
     private void startCheck(CheckDigests request, Namespace namespace, Consumer<Response> responder) {
         Claim openClaim = namespace.getOpenClaim();
-        // The client discards an answer at another epoch.
-        boolean mayRenew =
-                context.view().getReportedEpoch() == request.epoch() && !majorityCheck.isMajorityUnreachable();
+        // The client discards an answer from before the request's epoch, or from another generation.
+        boolean mayRenew = context.view().isAtLeast(request.epoch())
+                && namespace.openGeneration() <= request.epoch()
+                && !majorityCheck.isMajorityUnreachable();
         List<Digest> claimedDigests = new ArrayList<>();
         boolean hasRenewal = false;
         for (Digest digest : request.digests()) {

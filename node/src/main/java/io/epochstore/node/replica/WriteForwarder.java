@@ -77,7 +77,7 @@ public final class WriteForwarder {
         }
     }
 
-    /** Answers at the quorum of acknowledgments, which all have the write's epoch, or else once all members have. */
+    /** Answers at the quorum of acknowledgments, which all have the write's partition epoch, or else once all members have. */
     private final class Tally {
         private final Assignment assignment;
         private final Consumer<Response> responder;
@@ -112,7 +112,7 @@ public final class WriteForwarder {
             if (response instanceof Response.Stored(long epoch, boolean wasPresent)) {
                 presentCount += wasPresent ? 1 : 0;
                 wasAbsentFromHolder |= !wasPresent && !assignment.mayLackEarlierBlobs(nodeId);
-                storedEpoch = epoch;
+                storedEpoch = Math.max(storedEpoch, epoch);
                 if (++storedCount == 1) {
                     firstStoredNanos = context.loop().readNanos();
                 }

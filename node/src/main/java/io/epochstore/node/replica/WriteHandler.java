@@ -96,19 +96,19 @@ public final class WriteHandler {
                             "the content has digest=%s, expected %s".formatted(contentDigest, digest)));
             return;
         }
-        admitWrite(request.epoch(), request.namespaceId(), digest, responder, claim -> {
+        admitWrite(request.epoch(), request.partitionEpoch(), request.namespaceId(), digest, responder, claim -> {
             boolean isPresent = hasLiveClaim(digest, claim.namespaceId())
                     && context.store().getCopyState(digest) == CopyState.DURABLE;
             Payload content = request.payload();
             var acknowledgment = acknowledger.beginAcknowledgment(
-                    digest, claim, request.epoch(), content.getLength(), isPresent, responder);
+                    digest, claim, context.view().getMapEpoch(), content.getLength(), isPresent, responder);
             context.store().appendBlob(digest, claim, content, acknowledgment);
         });
     }
 
     public void handleCommit(Commit request, Consumer<Response> responder) {
         Digest digest = request.digest();
-        admitWrite(request.epoch(), request.namespaceId(), digest, responder, claim -> {
+        admitWrite(request.epoch(), request.partitionEpoch(), request.namespaceId(), digest, responder, claim -> {
             CopyState state = context.store().getCopyState(digest);
             boolean isInNamespace = hasLiveClaim(digest, claim.namespaceId());
             if (state == CopyState.PENDING
@@ -121,7 +121,7 @@ public final class WriteHandler {
                 upload.commit(
                         claim,
                         acknowledger.beginAcknowledgment(
-                                digest, claim, request.epoch(), upload.getSize(), false, responder));
+                                digest, claim, context.view().getMapEpoch(), upload.getSize(), false, responder));
             } else if (state == CopyState.DURABLE && (isInNamespace || request.mayAddClaim())) {
                 claimStoredCopy(request, claim, isInNamespace, responder);
             } else {
@@ -139,7 +139,8 @@ public final class WriteHandler {
         boolean needsVerification =
                 request.verifiedEpoch() < context.view().getSelf().incarnation()
                         || context.store().isDeclaredLost(digest);
-        Consumer<CopyState> completion = state -> commitStoredCopy(request, claim, wasPresent, state, responder);
+        long epoch = context.view().getMapEpoch();
+        Consumer<CopyState> completion = state -> commitStoredCopy(request, epoch, claim, wasPresent, state, responder);
         context.store().appendClaim(digest, claim, result -> {
             if (result != WriteResult.OK) {
                 responder.accept(UploadRegistry.describeFailure(context.view(), result));
@@ -152,13 +153,18 @@ public final class WriteHandler {
     }
 
     private void commitStoredCopy(
-            Commit request, Claim claim, boolean wasPresent, CopyState verifiedState, Consumer<Response> responder) {
+            Commit request,
+            long epoch,
+            Claim claim,
+            boolean wasPresent,
+            CopyState verifiedState,
+            Consumer<Response> responder) {
         Digest digest = request.digest();
         switch (verifiedState == CopyState.DURABLE ? context.store().getClaimState(digest, claim) : verifiedState) {
             case DURABLE -> {
                 uploads.abortUpload(request.uploadId());
                 acknowledger
-                        .beginAcknowledgment(digest, claim, request.epoch(), 0, wasPresent, responder)
+                        .beginAcknowledgment(digest, claim, epoch, 0, wasPresent, responder)
                         .accept(WriteResult.OK);
             }
             case PENDING ->
@@ -196,29 +202,63 @@ public final class WriteHandler {
 
     /** Passes the write's claim to {@code append} in the same step as the checks that permit it, or refuses the write. */
     private void admitWrite(
-            long epoch, long namespaceId, Digest digest, Consumer<Response> responder, Consumer<Claim> append) {
-        context.view().awaitEpoch(epoch, () -> {
-            Namespace namespace = context.view().getNamespaces().findOpenById(namespaceId);
-            Failure refusal = findRefusal(epoch, digest);
-            if (refusal == null) {
-                refusal = namespace == null
-                        ? context.view().createNamespaceFailure(epoch, namespaceId)
-                        : findClaimRefusal(namespace, digest);
-            }
-            if (refusal == null) {
-                append.accept(Objects.requireNonNull(namespace).getOpenClaim());
-                return;
-            }
-            if (refusal.code() == ErrorCode.STALE_EPOCH) {
-                retryMeter.recordStaleWrite(digest, epoch, refusal.epoch());
-            }
-            responder.accept(refusal);
-        });
+            long epoch,
+            long partitionEpoch,
+            long namespaceId,
+            Digest digest,
+            Consumer<Response> responder,
+            Consumer<Claim> append) {
+        if (partitionEpoch == 0 || context.view().isAtLeast(epoch)) {
+            context.view()
+                    .awaitEpoch(
+                            epoch, () -> decideWrite(epoch, partitionEpoch, namespaceId, digest, responder, append));
+            return;
+        }
+        // A node that is behind may accept the write. It refuses only by the client's map, which may have lifted a
+        // quota, for example.
+        context.view()
+                .awaitEpoch(
+                        partitionEpoch,
+                        () -> decideWrite(
+                                epoch,
+                                partitionEpoch,
+                                namespaceId,
+                                digest,
+                                _ -> context.view()
+                                        .awaitEpoch(
+                                                epoch,
+                                                () -> decideWrite(
+                                                        epoch, partitionEpoch, namespaceId, digest, responder, append)),
+                                append));
     }
 
-    private @Nullable Failure findRefusal(long epoch, Digest digest) {
+    private void decideWrite(
+            long epoch,
+            long partitionEpoch,
+            long namespaceId,
+            Digest digest,
+            Consumer<Response> refusalHandler,
+            Consumer<Claim> append) {
+        Namespace namespace = context.view().getNamespaces().findOpenById(namespaceId);
+        Failure refusal = findRefusal(epoch, partitionEpoch, digest);
+        if (refusal == null) {
+            refusal = namespace == null
+                    ? context.view().createNamespaceFailure(epoch, namespaceId)
+                    : findClaimRefusal(namespace, digest);
+        }
+        if (refusal == null) {
+            append.accept(Objects.requireNonNull(namespace).getOpenClaim());
+            return;
+        }
+        if (refusal.code() == ErrorCode.STALE_EPOCH) {
+            retryMeter.recordStaleWrite(digest, epoch, refusal.epoch());
+        }
+        refusalHandler.accept(refusal);
+    }
+
+    private @Nullable Failure findRefusal(long epoch, long partitionEpoch, Digest digest) {
         LocalView view = context.view();
-        if (epoch < view.getReportedEpoch()) {
+        if (isStale(epoch, partitionEpoch, digest)) {
             return view.createFailure(
                     ErrorCode.STALE_EPOCH,
                     "the write has epoch=" + epoch + ", and the replica is at epoch=" + view.getReportedEpoch());
@@ -226,7 +266,7 @@ public final class WriteHandler {
         if (majorityCheck.isMajorityUnreachable()) {
             return majorityCheck.createFailure();
         }
-        if (!view.isAtLeast(epoch)) {
+        if (!view.isAtLeast(partitionEpoch == 0 ? epoch : partitionEpoch)) {
             return view.createLagFailure(epoch);
         }
         if (!isWritableReplica(view, digest)) {
@@ -236,6 +276,14 @@ public final class WriteHandler {
                             .formatted(view.getSelf().name(), digest, epoch));
         }
         return null;
+    }
+
+    private boolean isStale(long epoch, long partitionEpoch, Digest digest) {
+        LocalView view = context.view();
+        if (partitionEpoch == 0 || !view.hasPlacement()) {
+            return epoch < view.getReportedEpoch();
+        }
+        return partitionEpoch < view.getMap().getPartitionEpoch(view.getMap().getPartition(digest));
     }
 
     private @Nullable Failure findClaimRefusal(Namespace namespace, Digest digest) {

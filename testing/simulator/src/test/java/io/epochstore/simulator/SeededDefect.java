@@ -5,7 +5,15 @@ import java.util.Optional;
 
 /** Mistakes that an implementation of the protocol could plausibly make. The simulator must notice each. */
 enum SeededDefect {
-    NO_FENCE("node.replica.WriteHandler", "if (epoch < view.getReportedEpoch())", "if (false)"),
+    NO_FENCE("node.replica.WriteHandler", "if (isStale(epoch, partitionEpoch, digest))", "if (false)"),
+    PARTITION_EPOCH_IGNORES_SET("core.map.ClusterMap", "getAssignment(partition).current().startEpoch()", "1"),
+    PARTITION_EPOCH_IGNORES_GENERATION("core.map.ClusterMap", "namespaces.getFenceEpoch()", "0"),
+    WRITE_ACCEPTED_BEFORE_ITS_PARTITION_EPOCH(
+            new SourcePatch("node.replica.WriteHandler", "awaitEpoch(partitionEpoch,", "awaitEpoch(0,"),
+            new SourcePatch("node.replica.WriteHandler", "partitionEpoch == 0 ? epoch : partitionEpoch", "0")),
+    ANSWERS_OUTLAST_A_CHANGED_PARTITION("client.ReplicaAnswers", "|| !route.isUnchangedIn(map)", ""),
+    ANSWER_FROM_BEFORE_THE_PARTITION_EPOCH("client.routing.Route", "return minAnswerEpoch;", "return 1;"),
+    ANSWER_FROM_AN_UNKNOWN_EPOCH("client.ReplicaAnswers", "&& epoch <= unchangedEpoch", ""),
     ACKNOWLEDGMENT_BEFORE_FSYNC(
             "node.replica.WriteAcknowledger",
             "return acknowledgment;",
@@ -75,8 +83,8 @@ enum SeededDefect {
             "finish(true);"),
     NOT_FOUND_FROM_THREE_MEMBERS_WITHOUT_LEDGER_READ(
             "client.AbsenceProof",
-            "freshEpoch == map.epoch();",
-            "freshEpoch == map.epoch() || absentNodeIds.stream().filter(assignment.current()::contains).count() == 3;"),
+            "freshEpoch <= unchangedEpoch;",
+            "freshEpoch <= unchangedEpoch || absentNodeIds.stream().filter(assignment.current()::contains).count() == 3;"),
     ABSENT_ANSWER_CLAIMS_LEASE(
             "node.replica.ReadHandler",
             "new Absent(view.getReportedEpoch())",

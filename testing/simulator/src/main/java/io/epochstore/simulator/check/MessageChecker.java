@@ -123,6 +123,14 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
         Invariant.FENCE.require(
                 nextAdoption == null || nextAdoption.getValue() >= receiveNanos,
                 () -> "%s accepted a write of epoch=%d after it had left that epoch".formatted(machine, epoch));
+        switch (request) {
+            case BlobRequest.Put put ->
+                checkRequestEpoch(machine, put, put.namespaceId(), put.epoch(), put.partitionEpoch(), epoch);
+            case BlobRequest.Commit commit ->
+                checkRequestEpoch(
+                        machine, commit, commit.namespaceId(), commit.epoch(), commit.partitionEpoch(), epoch);
+            default -> throw new IllegalArgumentException("request=%s is no write".formatted(request));
+        }
         Predicate<Endpoint> hasAnswered =
                 member -> probeNanos.getOrDefault(new Link(machine.getEndpoint(), member), -1L) >= receiveNanos;
         Invariant.MAJORITY_CHECK.require(
@@ -144,6 +152,25 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                 machine, (BlobRequest.InNamespace) request, digest, epoch, receiveNanos, wasRemoved);
         checkAcknowledgment(
                 machine, digest, claim, epoch, receiveNanos, wasRemoved || (isRepeat && machine.holdsCopy(digest)));
+    }
+
+    private void checkRequestEpoch(
+            StorageMachine machine,
+            BlobRequest.Write request,
+            long namespaceId,
+            long requestEpoch,
+            long partitionEpoch,
+            long acceptEpoch) {
+        if (requestEpoch != acceptEpoch) {
+            cluster.environment.countPath(
+                    requestEpoch < acceptEpoch ? "node.write_of_older_epoch" : "node.write_of_newer_epoch");
+            Invariant.FENCE.require(
+                    partitionEpoch != 0
+                            && Objects.equals(
+                                    savedBlobs.findWrite(request.digest(), namespaceId, requestEpoch),
+                                    savedBlobs.findWrite(request.digest(), namespaceId, acceptEpoch)),
+                    () -> "%s accepted %s in epoch=%d".formatted(machine, request, acceptEpoch));
+        }
     }
 
     private void checkHoldings(

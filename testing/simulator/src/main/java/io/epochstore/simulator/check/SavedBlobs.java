@@ -4,6 +4,7 @@ import io.epochstore.core.Claim;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.LostDigest;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
@@ -30,13 +31,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which blobs are retained, from the acknowledgments that nodes send and the ledger's cutoffs, and counts the faulty copies of
  * each. A blob has one {@link SavedBlob} for each claim under which it was saved.
  */
 public final class SavedBlobs implements ClusterListener {
-    private record Write(Digest digest, long namespaceId, long epoch) {}
+    /** What two acknowledgments must share to save a blob (P3). It is derived independently of the map's partition epoch. */
+    record Write(Digest digest, Claim claim, long setStartEpoch, long declarationEpoch) {}
 
     private record Key(Digest digest, Claim claim) {}
 
@@ -119,7 +122,27 @@ public final class SavedBlobs implements ClusterListener {
 
     public boolean isSavedInEpoch(Digest digest, String namespaceName, long epoch) {
         Namespace namespace = cluster.log.getMapAt(epoch).namespaces().findOpenByName(namespaceName);
-        return namespace != null && savedWrites.contains(new Write(digest, namespace.id(), epoch));
+        return namespace != null && savedWrites.contains(findWrite(digest, namespace.id(), epoch));
+    }
+
+    /** Returns null if the map of {@code epoch} has no placement, or that namespace is not open. */
+    @Nullable
+    Write findWrite(Digest digest, long namespaceId, long epoch) {
+        ClusterMap map = cluster.log.getMapAt(epoch);
+        Namespace namespace = map.namespaces().findOpenById(namespaceId);
+        if (namespace == null || !map.hasPlacement()) {
+            return null;
+        }
+        long declarationEpoch = map.lostDigests().stream()
+                .filter(lost -> lost.digest().equals(digest))
+                .mapToLong(LostDigest::epoch)
+                .max()
+                .orElse(0);
+        return new Write(
+                digest,
+                namespace.getOpenClaim(),
+                map.getAssignment(map.getPartition(digest)).current().startEpoch(),
+                declarationEpoch);
     }
 
     /** Returns the epoch of the digest's last declaration of loss, or 0. */
@@ -132,7 +155,7 @@ public final class SavedBlobs implements ClusterListener {
     }
 
     void recordAcknowledgment(StorageMachine machine, Digest digest, Claim claim, long epoch, long receiveNanos) {
-        Write write = new Write(digest, claim.namespaceId(), epoch);
+        Write write = Objects.requireNonNull(findWrite(digest, claim.namespaceId(), epoch));
         SavedBlob blob = partialWrites.computeIfAbsent(write, _ -> new SavedBlob(digest, claim, epoch, receiveNanos));
         blob.acknowledgers.add(machine.getName());
         blob.guarantors.add(machine.getName());

@@ -25,7 +25,7 @@ public enum Invariant {
     MAJORITY_CHECK,
     /** Every registered node supports the committed version. */
     COMPATIBLE_VERSION,
-    /** P2 and P3: no write is accepted in an epoch that the replica has left. */
+    /** P2 and P3: no write is accepted in an epoch that the replica has left, or under another set, generation or declaration than its sender's. */
     FENCE,
     /** P4: one replacement at a time. */
     REPLACEMENT_GATE,

@@ -1,0 +1,46 @@
+# Epochs that cost only the partitions that they change
+
+## Problem
+
+On 240 machines the ledger made 2 epochs a second, most of which touched at most 5 of 16,384 partitions. Each refused every write in flight, made writes wait at every replica that
+lagged, and restarted every miss and existence check ([where-time-goes](where-time-goes.md)). Clients retried 91 million times for 9.4 million PUTs.
+
+## Why it had been rejected
+
+Neither [placement-changes](placement-changes.md) nor [restart-overload](restart-overload.md) had a counterexample. The first took the cost for small. The second called the rule "probably safe", but
+replicas must refuse a stale epoch, and the checks assumed equality. The first reason failed at scale. The second is met by keeping the exact form: a write that names only an epoch, as
+`Epochstore-Epoch` does, is refused in every other.
+
+## The safety argument
+
+**Writes.** A replica still decides by its own map, in the step that appends. So each acknowledgment is one that it could have given before, to a client of its own epoch, and no fence, sync report or
+settle can tell the difference. New is only that the two acknowledgments may have different epochs, r1 < r2. That equals both at r2, if the first replica would have accepted at r2 and keeps its copy while
+it adopts the epochs between. So all of these must raise the partition epoch:
+
+| Change | Why | Raised by |
+|---|---|---|
+| A member is replaced, restarts, or stops being live | Covers and settles speak of sets | Each of them ends the current set |
+| A generation opens, a namespace closes, a purge | The claims would differ, or one has ended. Cutoffs end only closed generations, so they need not | R3's fence epoch |
+| A digest is declared lost | The first replica discards its copy at the declaration | The last declaration's epoch |
+| `ledger recover` | Two histories could share a set's start | R9 opens a generation. Version 3 has no such step, so the rule needs version 4 |
+
+A member that becomes live raises nothing: it can only acknowledge at an epoch at which it is live. P9's minimum epoch is therefore compared with the replica's epoch, since a node's loss epoch can exceed its set's start.
+A quota is soft, but a replica that lags could refuse after the client has seen it lifted. So it catches up before any refusal.
+
+**Absence.** The proof is still evaluated on the map that the reader had when it asked, since a report in a later map may follow the answer. A lagging node's "absent" is a fact about its store: it would give
+the same after adopting the reader's map, if it stays registered. So it needs only the partition epoch and its incarnation. A node that is ahead may have released the partition or restarted, so its answer waits until
+the reader has that map, and counts if everything that the proof reads is equal. Sets, reports and incarnations only rise, so equal ends imply that no map between differs in them. The ledger read may return any epoch
+from the reader's map to the newest equal one, but none below: that keeps a false map with a high epoch from proving anything.
+
+A model of P1 to P10 with a wider rule (only the current set and the node's incarnation are compared) had no violation in 3 million random walks, nor in 4 million more. It has no claims, former holders or declared digests.
+The simulator has, and derives by itself which acknowledgments save a blob together. It finds each of six new seeded defects within 73 seeds. The declared digest has a directed test instead.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One "last change" epoch for each partition, stored in the map | Sync reports and settles would refuse writes too: 3 to 4 times for each move. It also changes the map's format |
+| The same, tracked by each process from the deltas | A client that starts from a snapshot knows nothing, and a gateway gets no deltas |
+| **Derived from the map for writes, and a comparison of two maps for lookups** | Chosen. No state, and one field in `Put` and `Commit` |
+| Let a node that is ahead vouch for its own answer, as the model does | Saves the wait for the map, which a miss needs anyway. It is not checked for former holders |
+| Listings too | Not done. They are rare, and repeat one partition's range |
