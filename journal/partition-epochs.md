@@ -32,8 +32,15 @@ the same after adopting the reader's map, if it stays registered. So it needs on
 the reader has that map, and counts if everything that the proof reads is equal. Sets, reports and incarnations only rise, so equal ends imply that no map between differs in them. The ledger read may return any epoch
 from the reader's map to the newest equal one, but none below: that keeps a false map with a high epoch from proving anything.
 
-A model of P1 to P10 with a wider rule (only the current set and the node's incarnation are compared) had no violation in 3 million random walks, nor in 4 million more. It has no claims, former holders or declared digests.
-The simulator has, and derives by itself which acknowledgments save a blob together. It finds each of six new seeded defects within 73 seeds. The declared digest has a directed test instead.
+**The obvious wider rule is wrong.** It compares only the current set, and an earlier version of the model of P1 to P10 had passed it. With second processes and declared losses, 4 million random walks gave two counterexamples:
+
+| Wider rule | Counterexample |
+|---|---|
+| An answer from any older map counts | C runs twice. B and the new C save `x`. A and the old C, at its old epoch, answer "absent" |
+| A map is fresh while its current set is | A and B are declared lost, so C alone is a cover. Both return within the same set and save `x`. A reader with the old map asks only C |
+
+The rule above excludes both. With it, the model had no violation in the same 4 million walks, or in 2 million mutations of its counterexamples. It has one partition, and no claims, former holders or declared digests.
+The simulator has all of those, and derives by itself which acknowledgments save a blob together. It finds each of six new seeded defects within 73 seeds. The declared digest has a directed test instead.
 
 ## Options
 
@@ -42,5 +49,5 @@ The simulator has, and derives by itself which acknowledgments save a blob toget
 | One "last change" epoch for each partition, stored in the map | Sync reports and settles would refuse writes too: 3 to 4 times for each move. It also changes the map's format |
 | The same, tracked by each process from the deltas | A client that starts from a snapshot knows nothing, and a gateway gets no deltas |
 | **Derived from the map for writes, and a comparison of two maps for lookups** | Chosen. No state, and one field in `Put` and `Commit` |
-| Let a node that is ahead vouch for its own answer, as the model does | Saves the wait for the map, which a miss needs anyway. It is not checked for former holders |
+| Let a node that is ahead vouch for its own answer | Saves the wait for the map, which a miss needs anyway. It is not checked for former holders |
 | Listings too | Not done. They are rare, and repeat one partition's range |
