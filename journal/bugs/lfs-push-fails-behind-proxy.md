@@ -22,7 +22,7 @@ Not built:
 - An early 202 with a slowly sent body, and a `verify` action. A client that ignored the action would report an unsaved object as pushed.
 
 **Left.** A batch request is silent likewise while the replicas verify objects that they have, which fails above 30 s, or tens of GB; that was not run. Only the node with the write knows of it, so a
-proxy that spreads one client over nodes [still fails the push](lfs-push-fails-behind-load-balancer.md).
+proxy that spreads one client over nodes [needed another fix](lfs-push-fails-behind-load-balancer.md).
 
 **Tests.** `UploadTest.savesADetachedUploadAndAsksOthersToWaitMeanwhile` covers the write and the delay, `LfsBatchHandlerTest` the response, and `bin/reproduce lfs-push-fails-behind-proxy` the push.
 The first fails if `Upload.detach` always cancels, as before the fix. `cancelsADetachedUploadWhoseContentIsIncomplete` guards the old behavior, so it passes then. It also passed with an

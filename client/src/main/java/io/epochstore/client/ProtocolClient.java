@@ -9,9 +9,11 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +146,12 @@ public final class ProtocolClient {
             WriteOperation.startWrite(
                     context, new WriteTarget(namespaceName, digest, false), source, epoch, countCall(callback));
         }
+    }
+
+    /** See {@link BlobRequest.ExchangeWriteAge}. Only a storage node may call it. */
+    public void exchangeWriteAge(Digest digest, Duration age, Consumer<Duration> callback) {
+        int ageMillis = Math.clamp(age.toMillis(), 0, Integer.MAX_VALUE);
+        new WriteAgeQuery(callback).start(context, new BlobRequest.ExchangeWriteAge(digest, ageMillis));
     }
 
     /** Reads a whole blob into memory, and verifies it. */

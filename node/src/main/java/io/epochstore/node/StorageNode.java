@@ -53,6 +53,7 @@ import io.epochstore.node.replica.TrafficMeter;
 import io.epochstore.node.replica.UploadPacer;
 import io.epochstore.node.replica.UploadRegistry;
 import io.epochstore.node.replica.WriteAcknowledger;
+import io.epochstore.node.replica.WriteAgeTable;
 import io.epochstore.node.replica.WriteForwarder;
 import io.epochstore.node.replica.WriteHandler;
 import io.epochstore.node.replica.WriteWaits;
@@ -92,6 +93,7 @@ public final class StorageNode implements RequestHandler {
 
     private final UploadPacer uploadPacer;
     private final UploadRegistry uploads;
+    private final WriteAgeTable writeAges;
     private final ControlHandler controlHandler;
     private final ReadHandler readHandler;
     private final ExistenceHandler existenceHandler;
@@ -134,6 +136,7 @@ public final class StorageNode implements RequestHandler {
         view.addListener(cutoffApplier::applyMap);
 
         uploadPacer = new UploadPacer(loop);
+        writeAges = new WriteAgeTable(loop);
         uploads = new UploadRegistry(context, uploadPacer);
         sync = new SyncService(context, uploads::isReceiving, heartbeats::sendSoon);
         var retirement = new Retirement(context, sync, config.profile().endpoint(), this::stopNode);
@@ -199,6 +202,7 @@ public final class StorageNode implements RequestHandler {
             case BlobRequest.StageChunk chunk -> writeHandler.handleStageChunk(chunk, responder);
             case BlobRequest.OpenUpload open -> writeHandler.handleOpenUpload(open, responder);
             case BlobRequest.CheckUploadProgress _ -> responder.accept(uploads.checkProgress());
+            case BlobRequest.ExchangeWriteAge exchange -> responder.accept(writeAges.exchangeAge(exchange));
             case BlobRequest.AbortUpload abort -> {
                 uploads.abortUpload(abort.uploadId());
                 responder.accept(Response.DONE);

@@ -323,4 +323,16 @@ public sealed interface BlobRequest extends Request {
      */
     @Tag(8)
     record CheckUploadProgress(Digest digest) implements Write {}
+
+    /**
+     * Lets gateways learn of each other's long writes of a blob, at its replicas. Answered by {@link Response.WriteAge}.
+     *
+     * @param ageMillis the age of the sender's write of complete and verified content, which it reports at each {@link
+     *     #INTERVAL_NANOS}, or 0 if it only asks
+     */
+    @Tag(46)
+    @Since(4)
+    record ExchangeWriteAge(Digest digest, int ageMillis) implements BlobRequest {
+        public static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    }
 }

@@ -205,6 +205,11 @@ public sealed interface Response {
     @Tag(16)
     record UploadWindow(long stagedOffset, long grantedOffset) implements Response {}
 
+    /** The age of the oldest write that a gateway has lately reported, or 0. */
+    @Tag(46)
+    @Since(4)
+    record WriteAge(int ageMillis) implements Response {}
+
     /** The blob has so many readers that {@code cacheCount} nodes should cache each of its chunks. */
     @Tag(40)
     record HotBlob(int cacheCount) implements Response {}

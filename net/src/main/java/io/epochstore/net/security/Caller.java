@@ -182,6 +182,7 @@ public final class Caller {
             case BlobRequest.Relay relay -> getRequiredRole(relay.getRequest());
             case LedgerRequest.GetMemberView _ -> Role.MEMBER;
             case SyncRequest _,
+                    BlobRequest.ExchangeWriteAge _,
                     LedgerRequest _,
                     EntryRequest _,
                     Request.PaddedPing _,

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -139,30 +140,44 @@ record LfsBatchHandler(
     private void checkNoLongWrite(HttpExchange exchange, List<Digest> digests) {
         Duration delay = LfsKeepAlive.isProxiedLfsClient(exchange) ? service.findRetryDelay(digests) : null;
         if (delay != null) {
-            exchange.setHeader(HttpHeaderNames.RETRY_AFTER, delay.toSeconds());
-            throw new HttpException(
-                    HttpResponseStatus.TOO_MANY_REQUESTS,
-                    "IN_PROGRESS",
-                    "an object of the batch is still being saved; retry in %d s".formatted(delay.toSeconds()));
+            throw prepareRetry(exchange, delay);
         }
+    }
+
+    private static HttpException prepareRetry(HttpExchange exchange, Duration delay) {
+        exchange.setHeader(HttpHeaderNames.RETRY_AFTER, delay.toSeconds());
+        return new HttpException(
+                HttpResponseStatus.TOO_MANY_REQUESTS,
+                "IN_PROGRESS",
+                "an object of the batch is still being saved; retry in %d s".formatted(delay.toSeconds()));
+    }
+
+    /** Returns the objects that another node may be saving for this client. Only a staged upload lasts that long. */
+    private static List<Digest> listPossibleLongWrites(Batch batch, Set<Digest> savedDigests) {
+        if (!LfsKeepAlive.isProxiedLfsClient(batch.exchange())) {
+            return List.of();
+        }
+        return batch.pointers().stream()
+                .filter(pointer -> pointer.isValid() && pointer.size() > Limits.CHUNK_BYTES)
+                .map(Pointer::getDigest)
+                .filter(digest -> !savedDigests.contains(digest))
+                .distinct()
+                .toList();
     }
 
     /** Only a blob with two verified copies (P3) loses its action, since the client may then prune its own. */
     private void planUploads(Batch batch, List<Digest> digests) {
         BlobService namespace = service.withNamespace(NamespacePath.getName(batch.exchange()));
         Runnable release = batch.exchange().retainResources();
-        Consumer<Map<Digest, Long>> onResult = savedSizes -> {
-            release.run();
-            batch.sendResponse(pointer -> {
-                Long savedSize = savedSizes.get(pointer.getDigest());
-                if (savedSize == null) {
-                    return batch.createAction(pointer, "upload");
-                }
-                return savedSize == pointer.size()
-                        ? new ObjectResponse(pointer.oid(), pointer.size(), true, null, null)
-                        : createSizeError(pointer, savedSize);
-            });
-        };
+        Consumer<Map<Digest, Long>> onResult =
+                savedSizes -> service.queryRetryDelay(listPossibleLongWrites(batch, savedSizes.keySet()), delay -> {
+                    release.run();
+                    if (delay == null) {
+                        batch.sendResponse(pointer -> planUpload(batch, pointer, savedSizes.get(pointer.getDigest())));
+                    } else {
+                        batch.exchange().sendFailure(prepareRetry(batch.exchange(), delay));
+                    }
+                });
         SavedSizeQuery.findSavedSizes(namespace, digests, onResult, failure -> {
             if (failure.code() == ErrorCode.UNKNOWN_NAMESPACE) {
                 release.run();
@@ -171,6 +186,15 @@ record LfsBatchHandler(
                 onResult.accept(Map.of());
             }
         });
+    }
+
+    private static ObjectResponse planUpload(Batch batch, Pointer pointer, @Nullable Long savedSize) {
+        if (savedSize == null) {
+            return batch.createAction(pointer, "upload");
+        }
+        return savedSize == pointer.size()
+                ? new ObjectResponse(pointer.oid(), pointer.size(), true, null, null)
+                : createSizeError(pointer, savedSize);
     }
 
     /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */

@@ -159,6 +159,11 @@ public final class BlobService {
         return detachableWrites.findRetryDelay(digests, loop.readNanos());
     }
 
+    /** As {@link #findRetryDelay}, for the writes of all nodes. */
+    public void queryRetryDelay(List<Digest> digests, Consumer<@Nullable Duration> callback) {
+        DetachableWrites.queryRetryDelay(client, digests, callback);
+    }
+
     /** See {@link ProtocolClient#getSize}. */
     public void readSize(Digest digest, Consumer<GetResult> callback) {
         client.getSize(digest, callback);

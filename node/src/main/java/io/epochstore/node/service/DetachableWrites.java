@@ -1,12 +1,16 @@
 package io.epochstore.node.service;
 
+import io.epochstore.client.ProtocolClient;
 import io.epochstore.core.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes in progress that continue if their clients disconnect, at most one for each digest. Thread-safe. */
@@ -29,10 +33,30 @@ public final class DetachableWrites {
     /** Returns null if none of {@code digests} has a long write. The delay is the age of the oldest write, so that few retries cover a long one. */
     @Nullable
     Duration findRetryDelay(List<Digest> digests, long nowNanos) {
-        return digests.stream()
+        return computeRetryDelay(digests.stream()
                 .map(startNanosByDigest::get)
                 .filter(Objects::nonNull)
-                .map(startNanos -> Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS))
+                .map(startNanos -> Duration.ofNanos(nowNanos - startNanos)));
+    }
+
+    /** As {@link #findRetryDelay}, for the writes of all nodes. It asks the replicas of {@code digests}. */
+    static void queryRetryDelay(ProtocolClient client, List<Digest> digests, Consumer<@Nullable Duration> callback) {
+        List<Duration> ages = new ArrayList<>();
+        if (digests.isEmpty()) {
+            callback.accept(null);
+        }
+        for (Digest digest : digests) {
+            client.exchangeWriteAge(digest, Duration.ZERO, age -> {
+                ages.add(age);
+                if (ages.size() == digests.size()) {
+                    callback.accept(computeRetryDelay(ages.stream()));
+                }
+            });
+        }
+    }
+
+    private static @Nullable Duration computeRetryDelay(Stream<Duration> ages) {
+        return ages.map(age -> Math.min(age.toNanos(), MAX_RETRY_DELAY_NANOS))
                 .filter(ageNanos -> ageNanos >= MIN_AGE_NANOS)
                 .max(Long::compare)
                 .map(Duration::ofNanos)

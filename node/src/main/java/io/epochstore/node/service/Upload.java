@@ -5,7 +5,9 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest.ExchangeWriteAge;
 import io.epochstore.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +214,7 @@ public final class Upload {
             state = State.SAVING;
             if (isDetachable && service.detachableWrites.tryAddWrite(digest, service.loop.readNanos())) {
                 detachableDigest = digest;
+                scheduleAgeReport(digest, service.loop.readNanos());
             }
             if (source == null) {
                 startWrite(digest, buffer.getSize(), () -> {});
@@ -220,6 +223,15 @@ public final class Upload {
                 source.permitLastChunk();
             }
         }
+    }
+
+    /** A load balancer may send the client's next request to another node. */
+    private void scheduleAgeReport(Digest digest, long saveStartNanos) {
+        timer = service.loop.schedule(ExchangeWriteAge.INTERVAL_NANOS, () -> {
+            scheduleAgeReport(digest, saveStartNanos);
+            service.client.exchangeWriteAge(
+                    digest, Duration.ofNanos(service.loop.readNanos() - saveStartNanos), _ -> {});
+        });
     }
 
     private void startWrite(Digest digest, long size, Runnable onClosed) {

@@ -14,7 +14,9 @@ import io.epochstore.testkit.NetworkConditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,24 @@ class UploadTest extends ServiceTestBase {
         assertThat(IntStream.range(0, nodes.size()).filter(nodeId -> holds(nodeId, digests.getFirst())))
                 .hasSizeGreaterThanOrEqualTo(2);
         assertThat(writer.result).isNull();
+    }
+
+    @Test
+    void reportsALongWriteToOtherNodesUntilItEnds() {
+        diskLatency = Duration.ofMillis(800);
+        TestWriter writer = startPut(createContent(80 << 20));
+        writer.upload.makeDetachable();
+        Digest digest = Digest.compute(writer.content);
+        waitUntil(() -> writer.offset == writer.content.length);
+        assertThat(queryRetryDelay(digest)).isEmpty();
+
+        scheduler.runFor(Duration.ofSeconds(13));
+        assertThat(queryRetryDelay(digest).orElseThrow()).isBetween(Duration.ofSeconds(11), Duration.ofSeconds(13));
+        assertThat(queryRetryDelay(DIGEST)).isEmpty();
+
+        writer.upload.cancel();
+        scheduler.runFor(Duration.ofSeconds(11));
+        assertThat(queryRetryDelay(digest)).isEmpty();
     }
 
     @Test
@@ -234,6 +254,14 @@ class UploadTest extends ServiceTestBase {
         assertThat(saveBlob(CONTENT).wasAlreadySaved()).isFalse();
         scheduler.runFor(Duration.ofSeconds(2));
         assertThat(saveBlob(CONTENT).wasAlreadySaved()).isTrue();
+    }
+
+    /** Asks only the replicas, as a node without the write does. */
+    private Optional<Duration> queryRetryDelay(Digest digest) {
+        List<Optional<Duration>> delays = new ArrayList<>();
+        service.queryRetryDelay(List.of(digest), delay -> delays.add(Optional.ofNullable(delay)));
+        waitUntil(() -> !delays.isEmpty());
+        return delays.getFirst();
     }
 
     private TestWriter startPut(byte[] content) {
