@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class Payload {
     public static final Payload EMPTY = new Payload(new byte[0]);
 
+    /** What a pass over the content has computed, so that later steps need not read it again. */
+    public interface Summary {
+        /** Returns the CRC32C. */
+        int checksum();
+    }
+
     private final int length;
     private byte @Nullable [] array;
     private List<ByteBuf> buffers = List.of();
@@ -41,6 +47,7 @@ public final class Payload {
 
     /** Not null if the content is not in memory. */
     private @Nullable ReferenceCounted fileReferences;
+    private @Nullable Summary summary;
 
     /** Creates a payload that can only be loaded, or sent to a {@link FileRange.Sink}. */
     public Payload(FileRange range) {
@@ -80,12 +87,37 @@ public final class Payload {
         this.sealedRange = sealedRange;
     }
 
+    private Payload(Payload original, Summary summary) {
+        length = original.length;
+        array = original.array;
+        buffers = original.buffers;
+        views = original.views;
+        this.summary = summary;
+    }
+
     public @Nullable SealedRange findSealedRange() {
         return sealedRange;
     }
 
     public @Nullable DeferredRead findDeferredRead() {
         return deferredRead;
+    }
+
+    /** Returns this content with {@code newSummary}. The two payloads share their references. */
+    public Payload withSummary(Summary newSummary) {
+        checkInMemory();
+        return new Payload(this, newSummary);
+    }
+
+    public @Nullable Summary findSummary() {
+        return summary;
+    }
+
+    /** Returns the address of content that is in one native buffer, and otherwise 0. It is valid while the payload is. */
+    public long findAddress() {
+        return views.size() == 1 && views.getFirst().isDirect()
+                ? MemorySegment.ofBuffer(views.getFirst()).address()
+                : 0;
     }
 
     public int getLength() {
@@ -171,6 +203,9 @@ public final class Payload {
 
     /** Returns the CRC32C. */
     public int computeChecksum() {
+        if (summary != null) {
+            return summary.checksum();
+        }
         Integer rangeChecksum = findRangeChecksum();
         if (rangeChecksum != null) {
             return rangeChecksum;

@@ -493,7 +493,7 @@ final class ClientConnection extends FramedConnection {
                             SslContext sslContext = credentials.getSslContext();
                             SslHandler sslHandler = sslContext.newHandler(
                                     channel.alloc(), target.host(), target.port(), loop.getWorkers());
-                            channel.pipeline().addLast(sslHandler);
+                            channel.pipeline().addLast(new BulkDecryption(), sslHandler);
                             serverIdentifier = () -> credentials.identifyServer(
                                     sslHandler.engine().getSession(), sslContext, target.name());
                         }

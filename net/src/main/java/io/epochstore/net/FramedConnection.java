@@ -6,8 +6,10 @@ import io.epochstore.core.admission.ConnectionAdmission.Verdict;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response.Failure;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
@@ -104,6 +106,16 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     /** Handles a frame whose body is the readable bytes of {@code body}, which is valid only during the call. */
     abstract void handleFrame(long requestId, ByteBuf body);
+
+    /** Returns null unless a socket thread may now assemble large writes. */
+    WriteAssembler.@Nullable Settings findAssemblySettings() {
+        return null;
+    }
+
+    /** Returns the request of the frame that is being handled, if a socket thread has decoded it. */
+    final @Nullable Request findAssembledRequest() {
+        return input.findAssembledRequest();
+    }
 
     /** Called when input has arrived, before it is parsed. */
     void handleRead() {}
@@ -227,26 +239,28 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (isParsing) {
             return;
         }
-        ByteBuf buffer = input.findBytes();
-        if (buffer != null) {
-            isParsing = true;
-            try {
-                beginBatch();
-                parseBuffer(buffer);
-            } finally {
-                isParsing = false;
+        do {
+            ByteBuf buffer = input.findBytes();
+            if (buffer != null) {
+                isParsing = true;
+                try {
+                    beginBatch();
+                    parseBuffer(buffer);
+                } finally {
+                    isParsing = false;
+                }
+                releaseInput();
             }
-            releaseInput();
-        }
+        } while (relay != null && input.takeQueuedItems(ByteBufAllocator.DEFAULT));
         if (context != null) {
             controlReading(context, isInputDiscarded || !isInputPaused());
         }
     }
 
     /** Takes what a socket thread has read. It has dropped {@code skippedBytes} of a skipped frame. */
-    final void receiveBatch(ChannelHandlerContext readContext, int skippedBytes, List<ByteBuf> buffers) {
+    final void receiveBatch(ChannelHandlerContext readContext, int skippedBytes, List<Object> items) {
         input.recordSkippedBytes(skippedBytes);
-        buffers.forEach(bytes -> input.appendBytes(readContext.alloc(), bytes));
+        input.appendItems(ByteBufAllocator.DEFAULT, items);
         handleRead();
         try {
             parseFrames();
@@ -307,6 +321,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private void controlReading(ChannelHandlerContext readContext, boolean shouldRead) {
         if (relay != null) {
+            relay.setAssemblySettings(shouldRead && !isInputDiscarded ? findAssemblySettings() : null);
             relay.setWindow(readContext, createReadWindow(shouldRead));
         } else if (readContext.channel().config().isAutoRead() != shouldRead) {
             try {

@@ -1,9 +1,13 @@
 package io.epochstore.net;
 
+import io.epochstore.core.message.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes that one connection has received and not parsed. They begin with a frame's length. */
@@ -15,6 +19,12 @@ final class InputBuffer {
 
     private @Nullable ByteBuf buffer;
     private long receivedOffset;
+
+    /** Set while {@link #buffer} is an assembled frame, which is never joined with other input. */
+    private WriteAssembler.@Nullable Frame assembledFrame;
+
+    /** The items of batches from an assembled frame on, which wait until the preceding input is parsed. */
+    private final Deque<Object> queuedItems = new ArrayDeque<>(0);
 
     /** The rest of a skipped frame, which has yet to arrive. */
     private int skipByteCount;
@@ -39,6 +49,33 @@ final class InputBuffer {
 
     boolean isSkipping() {
         return skipByteCount > 0;
+    }
+
+    /** Returns the first frame's request if a socket thread has decoded it. */
+    @Nullable
+    Request findAssembledRequest() {
+        return assembledFrame == null ? null : assembledFrame.request();
+    }
+
+    /** Takes over a batch of a socket thread. */
+    void appendItems(ByteBufAllocator allocator, List<Object> items) {
+        queuedItems.addAll(items);
+        takeQueuedItems(allocator);
+    }
+
+    /** Continues with the input that has waited, and returns whether there was any. */
+    boolean takeQueuedItems(ByteBufAllocator allocator) {
+        int queuedCount = queuedItems.size();
+        while (assembledFrame == null && queuedItems.peekFirst() instanceof ByteBuf bytes) {
+            queuedItems.removeFirst();
+            appendBytes(allocator, bytes);
+        }
+        if (buffer == null && queuedItems.peekFirst() instanceof WriteAssembler.Frame frame) {
+            queuedItems.removeFirst();
+            assembledFrame = frame;
+            buffer = frame.bytes();
+        }
+        return queuedItems.size() < queuedCount;
     }
 
     /** Takes over {@code bytes}. */
@@ -82,16 +119,23 @@ final class InputBuffer {
 
     void releaseParsedBytes() {
         if (buffer == null || !buffer.isReadable()) {
-            clear();
+            releaseBuffer();
         } else if (buffer.refCnt() == 1) {
             buffer.discardSomeReadBytes();
         }
     }
 
     void clear() {
+        releaseBuffer();
+        queuedItems.forEach(LoopRelay::releaseItem);
+        queuedItems.clear();
+    }
+
+    private void releaseBuffer() {
         if (buffer != null) {
-            buffer.release();
+            LoopRelay.releaseItem(assembledFrame == null ? buffer : assembledFrame);
             buffer = null;
+            assembledFrame = null;
         }
     }
 

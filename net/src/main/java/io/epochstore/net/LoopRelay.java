@@ -6,6 +6,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a channel's events from its socket thread to a connection on the loop. A handler with an executor of its own would
@@ -13,7 +16,7 @@ import java.util.List;
  *
  * <p>The socket thread reads only as far as the loop permits, so a busy loop accumulates no input.
  */
-final class LoopRelay extends ChannelInboundHandlerAdapter {
+final class LoopRelay extends ChannelInboundHandlerAdapter implements WriteAssembler.Output {
     /** How much the socket thread is given in advance, so that it does not wait for the loop. */
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
@@ -30,7 +33,7 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     /**
      * What the loop expects of the input. Offsets count from the start of the stream, and so stay valid while reads are on
-     * their way to the loop.
+     * their way to the loop. They do not count assembled frames.
      *
      * @param limitOffset reading stops once it has passed this
      * @param frameEndOffset the end of an incomplete large frame, or an offset that has been reached
@@ -40,10 +43,17 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
     private final FramedConnection connection;
     private final ReceiveThreshold receiveThreshold = new ReceiveThreshold();
     private volatile ReadWindow window = new ReadWindow(MIN_READ_BYTES, 0, FrameMode.DELIVER);
+    private final WriteAssembler assembler = new WriteAssembler(this);
+    private volatile WriteAssembler.@Nullable Settings assemblySettings;
     private volatile boolean isStopped;
     private volatile long arrivedEndOffset;
+    private @Nullable ChannelHandlerContext ownContext;
     private long awaitedEndOffset;
-    private List<ByteBuf> batch = new ArrayList<>();
+    private boolean isTimeoutCheckScheduled;
+
+    /** Buffers and assembled frames. */
+    private List<Object> batch = new ArrayList<>();
+
     private int skippedByteCount;
     private long receivedOffset;
 
@@ -62,6 +72,20 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Called on the loop. Null stops the assembly of further frames. */
+    void setAssemblySettings(WriteAssembler.@Nullable Settings settings) {
+        assemblySettings = settings;
+    }
+
+    /** Releases an item of a batch. */
+    static void releaseItem(Object item) {
+        if (item instanceof WriteAssembler.Frame frame) {
+            frame.release();
+        } else {
+            ((ByteBuf) item).release();
+        }
+    }
+
     /** Whether a frame that was awaited in the socket has arrived there. */
     boolean hasFrameArrived(long frameEndOffset) {
         return arrivedEndOffset == frameEndOffset;
@@ -69,7 +93,15 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        ownContext = context;
         context.channel().config().setWriteBufferWaterMark(WATER_MARK);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        assembler.abandonAssembly();
+        batch.forEach(LoopRelay::releaseItem);
+        batch.clear();
     }
 
     @Override
@@ -79,23 +111,35 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
+        arrivedEndOffset = awaitedEndOffset;
+        assembler.addInput((ByteBuf) message, assemblySettings);
+        applyWindow(context);
+    }
+
+    /** The loop stores this frame while the next one arrives. */
+    @Override
+    public void addFrame(WriteAssembler.Frame frame) {
+        batch.add(frame);
+        deliverBatch(Objects.requireNonNull(ownContext));
+    }
+
+    @Override
+    public void addBytes(ByteBuf bytes) {
         receivedOffset += bytes.readableBytes();
         ReadWindow currentWindow = window;
-        arrivedEndOffset = awaitedEndOffset;
         if (currentWindow.frameMode == FrameMode.SKIP && receivedOffset <= currentWindow.frameEndOffset) {
             skippedByteCount += bytes.readableBytes();
             bytes.release();
         } else {
             batch.add(bytes);
         }
-        applyWindow(context);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         updateThreshold(context);
         deliverBatch(context);
+        scheduleTimeoutCheck(context);
     }
 
     @Override
@@ -117,7 +161,24 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
 
     /** Returns the largest buffer for the next read, since a paused connection keeps its last one. */
     int getMaxReadBytes() {
-        return Math.clamp(window.limitOffset - receivedOffset, MIN_READ_BYTES, Integer.MAX_VALUE);
+        return assembler.countMissingBytes()
+                + Math.clamp(window.limitOffset - receivedOffset, MIN_READ_BYTES, Integer.MAX_VALUE / 2);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The loop reports what the task throws.
+    private void scheduleTimeoutCheck(ChannelHandlerContext context) {
+        if (isTimeoutCheckScheduled || assembler.countMissingBytes() == 0) {
+            return;
+        }
+        isTimeoutCheckScheduled = true;
+        Runnable check = () -> {
+            isTimeoutCheckScheduled = false;
+            assembler.checkTimeout(System.nanoTime());
+            applyWindow(context);
+            channelReadComplete(context);
+        };
+        context.executor()
+                .schedule(() -> connection.loop.runGuarded(check), WriteAssembler.TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
     }
 
     /** Runs between two rounds of reads, so the next read is one that the threshold has caused. */
@@ -133,15 +194,16 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
         if (currentWindow.frameMode == FrameMode.AWAIT) {
             receiveThreshold.awaitAllBytes(context.channel(), missingBytes);
         } else {
-            receiveThreshold.setMissingBytes(context.channel(), missingBytes);
+            receiveThreshold.setMissingBytes(context.channel(), missingBytes + assembler.countMissingBytes());
         }
     }
 
     private void applyWindow(ChannelHandlerContext context) {
         // Set before the window is read, so that either this thread sees a new window or the loop sees the flag.
         isStopped = true;
-        boolean shouldRead =
-                receivedOffset < window.limitOffset || awaitedEndOffset > Math.max(arrivedEndOffset, receivedOffset);
+        boolean shouldRead = receivedOffset < window.limitOffset
+                || assembler.countMissingBytes() > 0
+                || awaitedEndOffset > Math.max(arrivedEndOffset, receivedOffset);
         isStopped = !shouldRead;
         context.channel().config().setAutoRead(shouldRead);
     }
@@ -150,14 +212,14 @@ final class LoopRelay extends ChannelInboundHandlerAdapter {
         if (batch.isEmpty() && skippedByteCount == 0) {
             return;
         }
-        List<ByteBuf> buffers = batch;
+        List<Object> items = batch;
         int skippedBytes = skippedByteCount;
         batch = new ArrayList<>();
         skippedByteCount = 0;
 
         TaskHandoff.submitTask(
                 connection.loop.getNettyLoop(),
-                () -> connection.receiveBatch(context, skippedBytes, buffers),
-                () -> buffers.forEach(ByteBuf::release));
+                () -> connection.receiveBatch(context, skippedBytes, items),
+                () -> items.forEach(LoopRelay::releaseItem));
     }
 }

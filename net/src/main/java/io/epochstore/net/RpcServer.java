@@ -4,7 +4,9 @@ import io.epochstore.core.admission.ServerAdmission;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.core.rpc.RequestHandler;
+import io.epochstore.core.rpc.WritePreparer;
 import io.epochstore.net.security.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -17,6 +19,7 @@ import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -40,7 +43,11 @@ public final class RpcServer implements AutoCloseable {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Bounds the memory of the large writes that socket threads receive before their admission. */
+    private static final int MAX_ASSEMBLED_FRAME_COUNT = 32;
+
     final ServerAdmission admission;
+    final Semaphore assemblyPermits = new Semaphore(MAX_ASSEMBLED_FRAME_COUNT);
     final IncompleteInput<ServerConnection> unparsedInput =
             new IncompleteInput<>(UNPARSED_LIMIT_BYTES, ServerConnection::evictInput);
 
@@ -55,6 +62,7 @@ public final class RpcServer implements AutoCloseable {
     private final @Nullable TlsAcceptor tlsAcceptor;
     private final Runnable closeListener = this::closeConnections;
     private final Channel listener;
+    private volatile @Nullable WritePreparer writePreparer;
     private boolean isClosed;
 
     private long nextRefusalLogNanos;
@@ -97,6 +105,16 @@ public final class RpcServer implements AutoCloseable {
 
     public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Has the socket threads receive large writes into aligned buffers, and pass them through {@code preparer}. */
+    public void setWritePreparer(WritePreparer preparer) {
+        writePreparer = preparer;
+    }
+
+    @Nullable
+    WritePreparer findWritePreparer() {
+        return writePreparer;
     }
 
     /** Closes the port and all connections. Off the loop, it waits until the port is free. */
@@ -194,5 +212,8 @@ public final class RpcServer implements AutoCloseable {
 
         long nowNanos = loop.readNanos();
         List.copyOf(connections).forEach(connection -> connection.checkConnection(nowNanos));
+        if (writePreparer != null) {
+            AlignedBuffers.SHARED.discardIdleSlab(nowNanos);
+        }
     }
 }

@@ -15,6 +15,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.rpc.RequestHandler;
+import io.epochstore.core.rpc.WritePreparer;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.net.security.Caller;
@@ -64,6 +65,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     /** Whether the client's frames are of a newer version, and so are ignored until it repeats its hello. */
     private boolean isAwaitingFallback;
 
+    private boolean wasLastFrameRefused;
     private long loopDelayNanos;
     private long batchNanos;
     private boolean hasProgressed;
@@ -130,6 +132,19 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
                 : Math.clamp(admittedFrameBytes, 1, ReceiveAllocator.MAX_READ_BYTES);
     }
 
+    /** Under overload, admission must see a frame before anything is spent on its content. */
+    @Override
+    WriteAssembler.@Nullable Settings findAssemblySettings() {
+        WritePreparer preparer = server.findWritePreparer();
+        return preparer == null
+                        || caller == null
+                        || isAwaitingFallback
+                        || wasLastFrameRefused
+                        || server.admission.isMemoryScarce()
+                ? null
+                : new WriteAssembler.Settings(requestCodec, preparer, server.assemblyPermits);
+    }
+
     @Override
     void beginBatch() {
         batchNanos = loop.readNanos();
@@ -177,8 +192,10 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
             return Verdict.DEFERRED;
         }
         RequestClass requestClass = RequestClass.forTag(buffer.getByte(bodyIndex + Long.BYTES));
-        return admission.offerHeader(
+        Verdict verdict = admission.offerHeader(
                 requestId, requestClass, bodyBytes, buffer.getLong(bodyIndex), loopDelayNanos, batchNanos);
+        wasLastFrameRefused = verdict == Verdict.REFUSED;
+        return verdict;
     }
 
     @Override
@@ -188,7 +205,10 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
             handleHello(body);
             return;
         }
-        Request request = decodeBody(requestCodec, body.skipBytes(Long.BYTES));
+        Request request = findAssembledRequest();
+        if (request == null) {
+            request = decodeBody(requestCodec, body.skipBytes(Long.BYTES));
+        }
         if (request == null) {
             return;
         }

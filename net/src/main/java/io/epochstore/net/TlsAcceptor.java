@@ -241,6 +241,7 @@ public final class TlsAcceptor implements AutoCloseable {
             String ownName = channel.pipeline().context(this).name();
             channel.pipeline()
                     .addBefore(ownName, null, new InputCompactor(sslHandler))
+                    .addBefore(ownName, null, new BulkDecryption())
                     .addBefore(ownName, null, sslHandler);
             sslHandler.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {

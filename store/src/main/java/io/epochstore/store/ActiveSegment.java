@@ -55,8 +55,9 @@ final class ActiveSegment {
 
     void addDurableRecord(Copy copy, Claim claim) {
         summary.addRecord(copy, claim);
-        segment.sizeBytes += copy.getDiskBytes();
-        context.space().recordAllocation(copy.getDiskBytes());
+        segment.addPadding(copy, segment.sizeBytes);
+        context.space().recordAllocation(copy.getEndOffset() - segment.sizeBytes);
+        segment.sizeBytes = copy.getEndOffset();
     }
 
     /** Ends the appends, and writes the summary in the background. */

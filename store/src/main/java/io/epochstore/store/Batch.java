@@ -50,6 +50,9 @@ final class Batch {
     }
 
     void addWrite(Write write, long sequence) {
+        if (write.isAligned()) {
+            endOffset += Segment.countPaddingBytes(endOffset);
+        }
         Copy copy = write.source instanceof Write.StagedFile
                 ? Copy.createInFile(write.digest, sequence, write.size, write.claim, false)
                 : new Copy(
@@ -62,10 +65,19 @@ final class Batch {
     /** Makes the batch durable. Blocks. */
     void commit(Disk disk, RecordFormat format) throws IOException {
         List<Payload> parts = new ArrayList<>(2 * items.size());
+        long offset = startOffset;
+        boolean hasStagedFile = false;
         for (Item item : items) {
+            hasStagedFile |= item.copy.hasOwnFile();
+            if (!item.copy.hasOwnFile()) {
+                if (item.copy.offset() > offset) {
+                    parts.add(new Payload(new byte[(int) (item.copy.offset() - offset)]));
+                }
+                offset = item.copy.getEndOffset();
+            }
             switch (item.write.source) {
                 case Write.Append(Payload content, long writeTimeMillis, TagKey tagKey) -> {
-                    ChunkTag tag = tagKey == null ? null : tagKey.computeTag(item.copy.digest(), 0, content);
+                    ChunkTag tag = tagKey == null ? null : ChunkSummary.getTag(tagKey, item.copy.digest(), 0, content);
                     parts.add(format.encodeBlobHeader(item.copy, item.write.claim, content, writeTimeMillis, tag));
                     parts.add(content);
                 }
@@ -82,7 +94,7 @@ final class Batch {
         if (!parts.isEmpty()) {
             target.writeRecords(startOffset, parts);
         }
-        if (parts.size() < 2 * items.size()) {
+        if (hasStagedFile) {
             BlobFiles.commitStagedFiles(disk, items);
         }
     }

@@ -134,6 +134,9 @@ public interface BlobStore {
      */
     void appendBlob(Digest digest, Claim claim, Payload content, Consumer<WriteResult> callback);
 
+    /** Any thread may call this method, and use its result. */
+    ContentPreparer getContentPreparer();
+
     /** Appends with {@link Claim#DEFAULT}. */
     default void appendBlob(Digest digest, Payload content, Consumer<WriteResult> callback) {
         appendBlob(digest, Claim.DEFAULT, content, callback);

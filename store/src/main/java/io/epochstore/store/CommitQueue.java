@@ -2,6 +2,7 @@ package io.epochstore.store;
 
 import io.epochstore.core.Claim;
 import io.epochstore.core.Digest;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.core.runtime.BatchPacer;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
@@ -175,7 +176,7 @@ final class CommitQueue {
         if (write.source instanceof Write.StagedFile) {
             return true;
         }
-        write.reservedBytes = write.getRecordBytes();
+        write.reservedBytes = write.getRecordBytes() + (write.isAligned() ? AlignedBuffers.BLOCK_BYTES : 0);
         boolean isRenewal = write.isClaimOnly()
                 && context.index().getClaimLookup().findClaim(write.digest, write.claim.namespaceId()) != null;
         return isRenewal

@@ -113,7 +113,8 @@ final class LargeUpload implements BlobStore.Upload {
             callback.accept(status);
             return;
         }
-        // The checksum is computed on the loop, since the writer limits a stream. See journal/large-blobs.md.
+        // Content without a summary gets its checksum on the loop, since the writer limits a stream. See
+        // journal/large-blobs.md.
         Payload header =
                 context.format().encodeChunkHeader(digest, receivedCount, content, writeTimeMillis, tagKey != null);
         unansweredChunks.add(new Chunk(receivedCount++, header, content, content.retainUntil(callback)));
@@ -221,7 +222,7 @@ final class LargeUpload implements BlobStore.Upload {
             parts.add(chunk.header());
             parts.add(chunk.content());
             if (tagKey != null) {
-                tags.add(tagKey.computeTag(digest, chunk.index(), chunk.content()));
+                tags.add(ChunkSummary.getTag(tagKey, digest, chunk.index(), chunk.content()));
             }
         }
         if (tagKey != null && containsLastChunk(chunks)) {

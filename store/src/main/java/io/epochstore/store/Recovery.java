@@ -162,6 +162,7 @@ final class Recovery {
         segmentsById.put(segment.id, segment);
         space.recordAllocation(segment.getAllocatedBytes());
         long byteCount = 0;
+        long endOffset = 0;
         for (int index = 0; index < summary.getCopyCount(); index++) {
             Copy copy = summary.getCopy(index);
             builder.addRecord(copy, summary.getClaim(index));
@@ -169,6 +170,8 @@ final class Recovery {
             if (!purgeCutoffs.isEmpty() && purgeCutoffs.containsKey(copy.digest())) {
                 purgedSegmentIds.add(segment.id);
             }
+            segment.addPadding(copy, endOffset);
+            endOffset = copy.getEndOffset();
         }
         summarizedBytes.put(segment.id, byteCount);
     }

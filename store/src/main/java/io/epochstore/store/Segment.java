@@ -1,12 +1,20 @@
 package io.epochstore.store;
 
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.RecordType;
 
 /** The space accounting of one segment file. */
 final class Segment {
+    /** The size from which a blob is written with {@code O_DIRECT}. */
+    private static final int MIN_ALIGNED_BYTES = 256 << 10;
+
     final int id;
     long sizeBytes;
     long holeBytes;
+
+    /** The zeros before aligned records. They are not garbage, since they alone never cause a compaction. */
+    long paddingBytes;
 
     /** The bytes of the records that are indexed, or whose removal the reclaimer has not yet seen to be durable. */
     long liveBytes;
@@ -36,6 +44,23 @@ final class Segment {
         this.id = id;
     }
 
+    /** Whether a new record's content is placed at a block's boundary, where it is written without a copy. */
+    static boolean isAlignable(RecordType type, long size) {
+        return type == RecordType.TAGGED_BLOB && size >= MIN_ALIGNED_BYTES;
+    }
+
+    /** Returns the padding before an aligned record that follows {@code offset}. */
+    static int countPaddingBytes(long offset) {
+        return Math.floorMod(-offset - RecordType.TAGGED_BLOB.getHeaderBytes(), AlignedBuffers.BLOCK_BYTES);
+    }
+
+    /** Counts the padding of {@code record}, whose predecessor ends at {@code previousEndOffset}. */
+    void addPadding(Copy record, long previousEndOffset) {
+        if (isAlignable(record.type(), record.size()) && countPaddingBytes(record.offset()) == 0) {
+            paddingBytes += (record.offset() - previousEndOffset) % AlignedBuffers.BLOCK_BYTES;
+        }
+    }
+
     void addLiveRecord(Copy record) {
         liveBytes += record.getDiskBytes();
         liveClaimBytes += record.isClaimRecord() ? record.getDiskBytes() : 0;
@@ -58,6 +83,6 @@ final class Segment {
     }
 
     long getGarbageBytes() {
-        return hasUnreadPages ? 0 : Math.max(0, getAllocatedBytes() - liveBytes);
+        return hasUnreadPages ? 0 : Math.max(0, getAllocatedBytes() - liveBytes - (liveBytes == 0 ? 0 : paddingBytes));
     }
 }

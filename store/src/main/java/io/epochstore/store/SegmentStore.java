@@ -369,6 +369,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public ContentPreparer getContentPreparer() {
+        return new ContentPreparer(context.version());
+    }
+
+    @Override
     public void appendClaim(Digest digest, Claim claim, Consumer<WriteResult> callback) {
         checkWrite(0, 0);
         commits.submitClaim(digest, claim, callback);

@@ -65,6 +65,11 @@ final class Write {
         return source instanceof ClaimOnly;
     }
 
+    /** Whether padding precedes its record, so that the content begins at a block's boundary. */
+    boolean isAligned() {
+        return source instanceof Append && Segment.isAlignable(getRecordType(), size);
+    }
+
     RecordType getRecordType() {
         return switch (source) {
             case Append append -> RecordType.selectBlobType(claim, append.tagKey() != null);

@@ -166,6 +166,7 @@ public final class NodeProcess implements AutoCloseable {
                         .withNamespaces(replica::getNamespaces)
                         .withObserver(replica.getRpcMeter()),
                 cacheHandler));
+        rpcServer.setWritePreparer(store.getStore().getContentPreparer());
         var datagrams =
                 resources.addResource(NettyDatagramTransport.start(loop, createServerConfig(rpcServer.getPort())));
         Endpoint endpoint = new Endpoint(config.name(), config.advertisedHost(), rpcServer.getPort());

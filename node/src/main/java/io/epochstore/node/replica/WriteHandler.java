@@ -20,6 +20,7 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.NodeContext;
+import io.epochstore.store.ContentPreparer;
 import io.epochstore.store.WriteResult;
 import io.epochstore.store.index.CopyState;
 import java.util.Objects;
@@ -74,15 +75,21 @@ public final class WriteHandler {
         }
     }
 
-    /** Drops a write that has expired in the queue of the workers. */
+    /** Hashes on a worker, unless the receiving thread has. Drops a write that has expired in the queue of the workers. */
     private void hashAndPut(Put request, long deadlineNanos, Consumer<Response> responder) {
+        Digest contentDigest = ContentPreparer.findContentDigest(request.payload());
+        if (contentDigest != null) {
+            putVerified(request, contentDigest, responder);
+            return;
+        }
         EventLoop loop = context.loop();
+        ContentPreparer preparer = context.store().getContentPreparer();
         loop.offload(
                 () -> Deadline.isExpired(deadlineNanos, loop.readNanos())
-                        ? Optional.<Digest>empty()
-                        : Optional.of(Digest.compute(request.payload())),
+                        ? Optional.<Put>empty()
+                        : Optional.of((Put) preparer.prepareWrite(request)),
                 result -> result.ifPresentOrElse(
-                        digest -> putVerified(request, digest, responder),
+                        prepared -> hashAndPut(prepared, deadlineNanos, responder),
                         () -> responder.accept(context.view()
                                 .createFailure(ErrorCode.EXPIRED, "the write expired before it was hashed"))));
     }

@@ -16,6 +16,7 @@ enum LibC {
     PREAD("pread"),
     PREADV2("preadv2"),
     PWRITE("pwrite"),
+    PWRITEV("pwritev"),
     FDATASYNC("fdatasync"),
     FTRUNCATE("ftruncate"),
     FALLOCATE("fallocate"),

@@ -50,6 +50,7 @@ final class LinuxFile implements DiskFile {
     private static final int MIN_DIRECT_PART_BYTES = 256 << 10;
     private static final int DIRECT_UNIT_BYTES = (2 << 20) + BLOCK_BYTES;
     private static final int UNKNOWN_PAGE_COUNT = -1;
+    private static final int MAX_VECTOR_COUNT = 64;
     private static final int UNUSABLE = -1;
     private static final int NOT_OPENED = -2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
@@ -64,7 +65,7 @@ final class LinuxFile implements DiskFile {
         private static final List<Scratch> ALL = new ArrayList<>();
 
         /** Holds an array of {@code struct iovec}, a {@code struct statx}, or the arguments of {@code cachestat}. */
-        final MemorySegment structure = Arena.ofAuto().allocate(256, Long.BYTES);
+        final MemorySegment structure = Arena.ofAuto().allocate(2L * MAX_VECTOR_COUNT * Long.BYTES, Long.BYTES);
 
         private MemorySegment buffer = Arena.ofAuto().allocate(4096);
 
@@ -390,20 +391,49 @@ final class LinuxFile implements DiskFile {
         }
     }
 
-    /** Writes whole blocks, and returns the position after them. */
+    /** Writes whole blocks, and returns the position after them. Only the blocks that are not aligned in memory are copied. */
     private long writeDirect(PartCursor.Gather cursor, long position, long byteCount) throws IOException {
         MemorySegment buffer = DIRECT_BUFFERS.acquireBuffer();
-        for (long next = position; next < position + byteCount; next += DIRECT_UNIT_BYTES) {
-            int length = (int) Math.min(DIRECT_UNIT_BYTES, position + byteCount - next);
-            cursor.copyNext(buffer, length);
-            int result = LibC.PWRITE.call(directDescriptor, buffer.address(), length, next, 0);
-            // EINVAL means that the device needs another alignment. The page cache takes that, and a short write's
-            // rest.
-            int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITE.checkResult(result, path);
-            writeFully(buffer.address() + writtenBytes, length - writtenBytes, next + writtenBytes);
+        Scratch scratch = SCRATCH.get();
+        long endPosition = position + byteCount;
+        for (long next = position; next < endPosition; ) {
+            long startPosition = next;
+            int vectorCount = 0;
+            int copiedBytes = 0;
+            while (next < endPosition && vectorCount < MAX_VECTOR_COUNT && copiedBytes < DIRECT_UNIT_BYTES) {
+                long address = cursor.findAddress();
+                int partBytes = (int) Math.min(cursor.getRemainingPartBytes(), endPosition - next);
+                int length;
+                if (address != 0 && address % BLOCK_BYTES == 0 && partBytes >= BLOCK_BYTES) {
+                    length = partBytes & -BLOCK_BYTES;
+                    cursor.skipInPart(length);
+                } else {
+                    length = Math.clamp(
+                            (partBytes + BLOCK_BYTES - 1) & -BLOCK_BYTES, BLOCK_BYTES, DIRECT_UNIT_BYTES - copiedBytes);
+                    address = buffer.address() + copiedBytes;
+                    cursor.copyNext(buffer.asSlice(copiedBytes), length);
+                    copiedBytes += length;
+                }
+                scratch.setVector(vectorCount++, address, length);
+                next += length;
+            }
+            writeVectors(scratch, vectorCount, startPosition);
         }
         DIRECT_BUFFERS.releaseBuffer(buffer, System.nanoTime());
-        return position + byteCount;
+        return endPosition;
+    }
+
+    private void writeVectors(Scratch scratch, int vectorCount, long position) throws IOException {
+        int result = LibC.PWRITEV.call(directDescriptor, scratch.structure.address(), vectorCount, position, 0);
+        // EINVAL means that the device needs another alignment. The page cache takes that, and a short write's rest.
+        int writtenBytes = result == -LibC.EINVAL ? 0 : LibC.PWRITEV.checkResult(result, path);
+        for (int index = 0, offset = 0; index < vectorCount; index++) {
+            long address = scratch.structure.getAtIndex(ValueLayout.JAVA_LONG, 2L * index);
+            int length = (int) scratch.structure.getAtIndex(ValueLayout.JAVA_LONG, 2L * index + 1);
+            int skippedBytes = Math.clamp(writtenBytes - offset, 0, length);
+            writeFully(address + skippedBytes, length - skippedBytes, position + offset + skippedBytes);
+            offset += length;
+        }
     }
 
     private void writeFully(long address, int length, long position) throws IOException {

@@ -45,6 +45,12 @@ abstract sealed class PartCursor {
         void copyPart(int index, int offset, MemorySegment buffer, int bufferOffset, int byteCount) {
             parts.get(index).copyTo(offset, buffer, bufferOffset, byteCount);
         }
+
+        /** Returns the address of the next byte if its part is one native buffer, and otherwise 0. */
+        long findAddress() {
+            long partAddress = parts.get(super.partIndex).findAddress();
+            return partAddress == 0 ? 0 : partAddress + super.partOffset;
+        }
     }
 
     private int partIndex;
@@ -58,17 +64,25 @@ abstract sealed class PartCursor {
     /** Copies the next {@code length} bytes, which are at the start of {@code buffer}. */
     final void copyNext(MemorySegment buffer, int length) {
         for (int offset = 0; offset < length; ) {
-            int partLength = getPartLength(partIndex);
-            int count = Math.min(length - offset, partLength - partOffset);
+            int count = Math.min(length - offset, getRemainingPartBytes());
             copyPart(partIndex, partOffset, buffer, offset, count);
             offset += count;
-            partOffset += count;
-            if (partOffset == partLength) {
-                partIndex++;
-                partOffset = 0;
-            }
+            skipInPart(count);
         }
-        remainingBytes -= length;
+    }
+
+    final int getRemainingPartBytes() {
+        return getPartLength(partIndex) - partOffset;
+    }
+
+    /** Passes at most {@link #getRemainingPartBytes}. */
+    final void skipInPart(int byteCount) {
+        remainingBytes -= byteCount;
+        partOffset += byteCount;
+        if (getRemainingPartBytes() == 0) {
+            partIndex++;
+            partOffset = 0;
+        }
     }
 
     final void countBytes(int partCount) {
