@@ -11,6 +11,8 @@ import io.epochstore.node.membership.MajorityCheck;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.QueueShedder;
 import io.epochstore.store.WriteResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,12 +23,23 @@ public final class WriteAcknowledger {
     /** Half of the timeout of a {@code Put}. */
     private static final long TARGET_DISK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A large write starts a majority check of its own only this long after the last one. */
+    private static final long LARGE_WRITE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private final QueueShedder diskQueue = new QueueShedder(TARGET_DISK_DELAY_NANOS);
     private final NodeContext context;
     private final MajorityCheck majorityCheck;
     private final ConfirmedCopies confirmedCopies;
     private final TrafficMeter meter;
     private final LongConsumer latencyListener;
+
+    /**
+     * The large writes whose majority checks start together, at the latest when one of them is durable. They wait for the disk much
+     * longer than for a probe, and arrive too far apart to share one otherwise. See {@code journal/one-pass-writes.md}.
+     */
+    private final Deque<Acknowledgment> uncheckedWrites = new ArrayDeque<>();
+
+    private long lastCheckNanos;
     private long diskWaitNanos;
     private long majorityWaitNanos;
     private long totalWaitNanos;
@@ -42,6 +55,7 @@ public final class WriteAcknowledger {
         this.confirmedCopies = confirmedCopies;
         this.meter = meter;
         this.latencyListener = latencyListener;
+        lastCheckNanos = context.loop().readNanos() - LARGE_WRITE_CHECK_INTERVAL_NANOS;
     }
 
     public WriteWaits getWaits() {
@@ -60,8 +74,25 @@ public final class WriteAcknowledger {
         boolean wasPresent = isPresent && !context.syncedBlobs().containsDigest(digest);
         var acknowledgment = new Acknowledgment(digest, claim, epoch, size, wasPresent, responder);
         diskQueue.recordEntry(acknowledgment.startNanos);
-        acknowledgment.checkMajority(acknowledgment.startNanos);
+        if (size > Limits.MAX_INLINE_BYTES
+                && acknowledgment.startNanos - lastCheckNanos < LARGE_WRITE_CHECK_INTERVAL_NANOS) {
+            acknowledgment.isUnchecked = true;
+            uncheckedWrites.add(acknowledgment);
+        } else {
+            startChecks(acknowledgment.startNanos);
+            acknowledgment.checkMajority(acknowledgment.startNanos);
+        }
         return acknowledgment;
+    }
+
+    private void startChecks(long nowNanos) {
+        lastCheckNanos = nowNanos;
+        while (!uncheckedWrites.isEmpty()) {
+            Acknowledgment write = uncheckedWrites.removeFirst();
+            write.isUnchecked = false;
+            write.deferralNanos = nowNanos - write.startNanos;
+            write.checkMajority(nowNanos);
+        }
     }
 
     private final class Acknowledgment implements Consumer<WriteResult>, MajorityCheck.Callback {
@@ -78,6 +109,8 @@ public final class WriteAcknowledger {
         private long checkedNanos;
         private @Nullable Failure failure;
         private int pendingCount = 1;
+        private boolean isUnchecked;
+        private long deferralNanos;
 
         Acknowledgment(
                 Digest digest, Claim claim, long epoch, long size, boolean wasPresent, Consumer<Response> responder) {
@@ -104,6 +137,9 @@ public final class WriteAcknowledger {
             } else if (size <= Limits.MAX_INLINE_BYTES) {
                 latencyListener.accept(storedNanos - startNanos);
             }
+            if (isUnchecked) {
+                startChecks(storedNanos);
+            }
             countCompletion(storedNanos);
         }
 
@@ -126,7 +162,7 @@ public final class WriteAcknowledger {
             } else {
                 meter.recordRequest(size, nowNanos - startNanos);
                 diskWaitNanos += storedNanos - startNanos;
-                majorityWaitNanos += checkedNanos - startNanos;
+                majorityWaitNanos += checkedNanos - startNanos - deferralNanos;
                 totalWaitNanos += nowNanos - startNanos;
                 responder.accept(failure == null ? finishWrite() : failure);
             }
