@@ -49,6 +49,14 @@ public interface BlobSource {
         return false;
     }
 
+    /** False if no one has compared the content with the write's digest. A replica's copy then joins no namespace without it. */
+    default boolean isTrusted() {
+        return true;
+    }
+
+    /** Called when a replica has received the whole content from this source, and has found that it matches the digest. */
+    default void recordVerification() {}
+
     /** Reads up to {@link Limits#CHUNK_BYTES}. Calls {@code callback} once, on the loop, possibly before it returns. */
     void readChunk(long offset, int length, Consumer<ChunkResult> callback);
 

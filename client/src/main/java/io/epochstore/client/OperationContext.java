@@ -31,6 +31,7 @@ final class OperationContext {
     final EventLoop loop;
     final Router router;
     final RecentReads recentReads = new RecentReads();
+    final DuplicatePredictor duplicatePredictor = new DuplicatePredictor();
     final CacheHints cacheHints;
     final long timeoutNanos;
 

@@ -61,6 +61,12 @@ final class ReplicaWrite extends WriteSequence {
         super(operation.context, operation.digest, operation.source);
         this.operation = operation;
         this.peer = peer;
+        permitSharedUpload();
+        if (size <= Limits.CHUNK_BYTES
+                && !operation.target.isRenewal()
+                && operation.context.duplicatePredictor.expectsNewBlob()) {
+            beginWithContent();
+        }
     }
 
     @Override
@@ -213,7 +219,7 @@ final class ReplicaWrite extends WriteSequence {
                 operation.digest,
                 uploadId,
                 Math.max(0, acknowledgedEpoch),
-                !operation.target.isRenewal(),
+                !operation.target.isRenewal() && operation.source.isTrusted(),
                 requestPartitionEpoch);
         isCommitPending = true;
         peer.sendRequest(commit.getLane(), commit, computeCommitTimeoutNanos(), response -> {
@@ -295,6 +301,9 @@ final class ReplicaWrite extends WriteSequence {
                         response -> {
                             pendingPut = null;
                             recordPutResponse(response);
+                            if (response instanceof Stored) {
+                                operation.source.recordVerification();
+                            }
                             handleWriteResponse(response);
                             releaseBuffer.run();
                         });

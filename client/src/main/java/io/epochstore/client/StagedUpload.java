@@ -54,12 +54,11 @@ final class StagedUpload {
     private long lastProgressNanos;
     private boolean hasFailedSinceProgress;
 
-    StagedUpload(
-            OperationContext context, WriteSequence sequence, BlobSource source, BlobRequest.OpenUpload openRequest) {
+    StagedUpload(OperationContext context, WriteSequence sequence, BlobSource source) {
         this.context = context;
         this.sequence = sequence;
         this.source = source;
-        this.openRequest = openRequest;
+        openRequest = sequence.createOpenRequest();
         peer = sequence.getPeer();
         barrier = sequence.getUploadBarrier();
         nodeSlots = peer.getUploadSlots();
@@ -111,11 +110,11 @@ final class StagedUpload {
     }
 
     private void requestWindow() {
-        sequence.sendUploadRequest(openRequest, OPEN_TIMEOUT_NANOS, response -> {
+        sequence.sendUploadRequest(sequence.createOpenRequest(), OPEN_TIMEOUT_NANOS, response -> {
             if (!isAttemptRunning()) {
                 return;
             }
-            if (!(response instanceof Response.UploadWindow(long stagedOffset, long grantedOffset))) {
+            if (!(response instanceof Response.UploadWindow(long stagedOffset, long grantedOffset, boolean _))) {
                 endAttempt(convertToError(response), true);
                 return;
             }
@@ -219,9 +218,16 @@ final class StagedUpload {
             sequence.sendUploadRequest(chunk, timeoutNanos, response -> {
                 unansweredChunks.remove(request);
                 context.unansweredUploadBytes -= length;
-                if (response instanceof Response.UploadWindow(long stagedOffset, long grantedOffset)) {
+                if (response
+                        instanceof Response.UploadWindow(long stagedOffset, long grantedOffset, boolean isShared)) {
                     recordProgress(stagedOffset);
-                    chunks.extendRange(Math.min(grantedOffset, source.getSize()));
+                    if (stagedOffset == source.getSize() && !isShared) {
+                        source.recordVerification();
+                    }
+                    // Behind another upload of the blob, this window ends, and the next begins at the staged offset.
+                    if (stagedOffset <= nextOffset) {
+                        chunks.extendRange(Math.min(grantedOffset, source.getSize()));
+                    }
                     callback.accept(null);
                 } else {
                     hasNodeFailed = true;

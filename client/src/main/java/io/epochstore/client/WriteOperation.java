@@ -284,6 +284,9 @@ final class WriteOperation extends ClientOperation {
         if (isSaved && !isReported) {
             isReported = true;
             boolean wasAlreadySaved = wasPresent() && !mayHaveFoundOwnCopies(savedEpoch);
+            if (source.getSize() > Limits.MAX_INLINE_BYTES) {
+                context.duplicatePredictor.recordWrite(wasAlreadySaved);
+            }
             callback.accept(new PutResult.Saved(digest, source.getSize(), reportedEpoch, wasAlreadySaved));
         }
     }

@@ -28,6 +28,7 @@ abstract class WriteSequence {
     private final Digest digest;
     private final BlobSource source;
     private boolean needsContent;
+    private boolean mayShareUpload;
     private long uploadId;
     private @Nullable StagedUpload upload;
 
@@ -62,6 +63,20 @@ abstract class WriteSequence {
      * @param hasNodeFailed whether {@code error} is the node's and not the source's
      */
     abstract void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed);
+
+    /** Permits sharing until that has failed once. See {@link BlobRequest.OpenUpload#mayShare}. */
+    final void permitSharedUpload() {
+        mayShareUpload = true;
+    }
+
+    final BlobRequest.OpenUpload createOpenRequest() {
+        return new BlobRequest.OpenUpload(uploadId, digest, size, mayShareUpload);
+    }
+
+    /** Omits the first commit. */
+    final void beginWithContent() {
+        needsContent = true;
+    }
 
     final void sendNextRequest() {
         if (!needsContent) {
@@ -140,6 +155,7 @@ abstract class WriteSequence {
             return false;
         }
         needsContent = true;
+        mayShareUpload &= uploadId == 0;
         uploadId = 0;
         return true;
     }
@@ -181,6 +197,8 @@ abstract class WriteSequence {
         if (error == null) {
             needsContent = false;
             suspendUpload();
+        } else if (error.code() == ErrorCode.CONTENT_NEEDED) {
+            mayShareUpload = false;
         }
         handleUploadEnd(error, hasNodeFailed);
     }
@@ -190,7 +208,7 @@ abstract class WriteSequence {
             uploadId = context.loop.getRandom().nextLong();
         }
         if (upload == null) {
-            upload = new StagedUpload(context, this, source, new BlobRequest.OpenUpload(uploadId, digest, size));
+            upload = new StagedUpload(context, this, source);
         }
         upload.startAttempt();
     }

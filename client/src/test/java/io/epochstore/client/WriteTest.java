@@ -55,6 +55,28 @@ class WriteTest {
         assertThat(cluster.countRequests(BlobRequest.Write.class)).isZero();
     }
 
+    @Test
+    void sendsContentWithoutAskingUntilItMeetsADuplicate() {
+        ProtocolClient client = cluster.createClient("writer", new ClientConfig(cluster.endpoints));
+        for (int seed = 0; seed < DuplicatePredictor.MIN_NEW_BLOB_COUNT + 5; seed++) {
+            byte[] blob = createContent(seed, 100_000);
+            cluster.<PutResult>await(callback -> client.put(blob, callback));
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        int askedCount = 3 * DuplicatePredictor.MIN_NEW_BLOB_COUNT;
+        assertThat(cluster.countRequests(BlobRequest.Commit.class)).isEqualTo(askedCount);
+
+        byte[] duplicate = createContent(0, 100_000);
+        for (int count = 0; count < 2; count++) {
+            PutResult result = cluster.await(callback -> client.put(duplicate, callback));
+            assertThat(((PutResult.Saved) result).wasAlreadySaved()).isTrue();
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.countRequests(BlobRequest.Commit.class)).isEqualTo(askedCount + 3);
+        assertThat(cluster.countRequests(BlobRequest.Put.class)).isEqualTo(askedCount + 3 * 6);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 1 << 20, LARGE_BYTES})
     void writesDirectlyWhenForwardingFails(int size) {

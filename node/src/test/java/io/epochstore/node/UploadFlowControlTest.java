@@ -16,6 +16,7 @@ import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.UploadWindow;
+import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.testkit.SimulatedLoop;
 import java.time.Duration;
@@ -207,6 +208,16 @@ class UploadFlowControlTest extends NodeTestBase {
         SimulatedLoop loop = scheduler.createLoop();
         var endpoint = new Endpoint("uploader-" + ++clientCount, "uploader", clientCount);
         var config = new ClientConfig(List.of(getEndpoint(0))).withWriteForwarding(forwardsWrites);
-        return new ProtocolClient(loop, network.attach(endpoint, loop), config, _ -> false);
+        Transport transport = network.attach(endpoint, loop);
+        // Uploads of one content stand for those of different blobs here.
+        Transport unsharedTransport = (target, lane, request, timeoutNanos, handler) -> transport.sendRequest(
+                target,
+                lane,
+                request instanceof OpenUpload open
+                        ? new OpenUpload(open.uploadId(), open.digest(), open.size())
+                        : request,
+                timeoutNanos,
+                handler);
+        return new ProtocolClient(loop, unsharedTransport, config, _ -> false);
     }
 }

@@ -307,10 +307,20 @@ public sealed interface BlobRequest extends Request {
      * are making progress. The upload keeps its position in the node's queue if the client then asks again.
      *
      * @param uploadId random and not 0
+     * @param mayShare whether chunks of the blob from other uploads, or a copy that the node has by now, may count as staged. If the
+     *     whole then differs from the digest, a request fails with {@code CONTENT_NEEDED}, and the client starts again without sharing
      */
     @Tag(19)
-    record OpenUpload(long uploadId, Digest digest, long size) implements Write {
+    record OpenUpload(
+            long uploadId,
+            Digest digest,
+            long size,
+            @Since(4) boolean mayShare) implements Write {
         public static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+        public OpenUpload(long uploadId, Digest digest, long size) {
+            this(uploadId, digest, size, false);
+        }
     }
 
     /** Deletes what an upload has staged. Answered by {@link Response.Done}. */

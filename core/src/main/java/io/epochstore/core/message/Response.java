@@ -201,9 +201,18 @@ public sealed interface Response {
     @Tag(15)
     record Saved(long epoch, boolean wasPresent) implements Response {}
 
-    /** The node has written an upload's bytes below {@code stagedOffset}, and invites those below {@code grantedOffset}. */
+    /**
+     * The node has written an upload's bytes below {@code stagedOffset}, and invites those below {@code grantedOffset}.
+     *
+     * @param isShared whether any of the bytes came from another upload
+     */
     @Tag(16)
-    record UploadWindow(long stagedOffset, long grantedOffset) implements Response {}
+    record UploadWindow(
+            long stagedOffset, long grantedOffset, @Since(4) boolean isShared) implements Response {
+        public UploadWindow(long stagedOffset, long grantedOffset) {
+            this(stagedOffset, grantedOffset, false);
+        }
+    }
 
     /** The age of the oldest write that a gateway has lately reported, or 0. */
     @Tag(46)

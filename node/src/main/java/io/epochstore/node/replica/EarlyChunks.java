@@ -43,10 +43,10 @@ final class EarlyChunks {
         });
     }
 
-    /** Hands over the chunk at {@code offset} of an upload, once for each request that carried it. */
+    /** Hands over an upload's chunks up to the one at {@code offset}, once for each request that carried them. */
     List<Waiter> removeChunks(long uploadId, long offset) {
         List<Waiter> removed = waiters.stream()
-                .filter(waiter -> waiter.chunk.uploadId() == uploadId && waiter.chunk.offset() == offset)
+                .filter(waiter -> waiter.chunk.uploadId() == uploadId && waiter.chunk.offset() <= offset)
                 .toList();
         waiters.removeAll(removed);
         return removed;

@@ -4,7 +4,6 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.admission.Priority;
-import io.epochstore.core.message.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +30,8 @@ final class UploadGrant {
         this.grantListener = grantListener;
     }
 
-    Response.UploadWindow getWindow() {
-        return new Response.UploadWindow(upload.getWrittenBytes(), upload.getWrittenBytes() + countGrantedBytes());
+    long getGrantedOffset() {
+        return upload.getWrittenBytes() + countGrantedBytes();
     }
 
     /** Whether the client may send more, or needs to send nothing. */
@@ -46,6 +45,7 @@ final class UploadGrant {
             return;
         }
         isWaiting = true;
+        releaseUnusedBytes();
         long byteCount = countMissingBytes();
         waiter = account.reserve(byteCount, () -> {
             isWaiting = false;

@@ -15,6 +15,7 @@ import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.membership.RecentDigests;
 import io.epochstore.store.WriteResult;
+import io.epochstore.store.index.CopyState;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -38,6 +39,8 @@ public final class UploadRegistry {
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final class Entry {
+        final long uploadId;
+        final SharedUploads.Staging staging;
         final ChunkedUpload upload;
         final UploadGrant grant;
         long lastActivityNanos;
@@ -46,9 +49,26 @@ public final class UploadRegistry {
         @Nullable
         PendingOpen pendingOpen;
 
-        Entry(Digest digest, long size) {
-            upload = new ChunkedUpload(context.store(), digest, size);
+        Entry(BlobRequest.OpenUpload request) {
+            uploadId = request.uploadId();
+            staging = sharedUploads.openStaging(request.digest(), request.size(), request.mayShare());
+            upload = staging.upload;
             grant = new UploadGrant(upload, budget, () -> answerGrant(this));
+        }
+
+        Response.UploadWindow getWindow() {
+            return new Response.UploadWindow(
+                    upload.getWrittenBytes(), grant.getGrantedOffset(), staging.hasOtherContributor(uploadId));
+        }
+
+        /** Content that differs from its digest is this upload's fault only if all of it is its own. */
+        Failure describeResult(WriteResult result) {
+            return result == WriteResult.DIGEST_MISMATCH && staging.hasOtherContributor(uploadId)
+                    ? context.view()
+                            .createFailure(
+                                    ErrorCode.CONTENT_NEEDED,
+                                    "the chunks of concurrent uploads do not match the digest")
+                    : describeFailure(context.view(), result);
         }
     }
 
@@ -61,6 +81,7 @@ public final class UploadRegistry {
     private final MemoryAccount openUploadAccount = budget.openAccount(Priority.INTERACTIVE);
     private final UploadPacer pacer;
     private final EarlyChunks earlyChunks;
+    private final SharedUploads sharedUploads;
 
     /**
      * The blobs whose content this node has just asked a client for. The other replicas may list such a blob before it arrives
@@ -78,6 +99,7 @@ public final class UploadRegistry {
         this.pacer = pacer;
         lastWriteNanos = context.loop().readNanos() - STALL_TIMEOUT_NANOS;
         this.earlyChunks = new EarlyChunks(context);
+        this.sharedUploads = new SharedUploads(context.store());
         this.expectedBlobs = new RecentDigests(context.loop());
     }
 
@@ -118,12 +140,17 @@ public final class UploadRegistry {
             responder.accept(refusal);
             return;
         }
-        Entry entry = openEntry(request.uploadId(), request.digest(), request.size(), responder);
+        if (request.mayShare() && hasCopy(request.digest(), request.size())) {
+            dropUpload(request.uploadId());
+            responder.accept(new Response.UploadWindow(request.size(), request.size(), true));
+            return;
+        }
+        Entry entry = openEntry(request, responder);
         if (entry == null) {
             return;
         }
         if (entry.grant.canProceed()) {
-            responder.accept(entry.grant.getWindow());
+            responder.accept(entry.getWindow());
             return;
         }
         answerQueuedOpen(entry);
@@ -131,6 +158,13 @@ public final class UploadRegistry {
                 responder,
                 context.loop().schedule(BlobRequest.OpenUpload.MAX_WAIT_NANOS, () -> answerQueuedOpen(entry)));
         entry.grant.requestWindow();
+    }
+
+    /** Whether another write has stored the blob since this one was asked for its content. Its commit verifies that copy. */
+    private boolean hasCopy(Digest digest, long size) {
+        CopyState state = context.store().getCopyState(digest);
+        return state == CopyState.PENDING
+                || (state == CopyState.DURABLE && context.store().getBlobSize(digest) == size);
     }
 
     void stageChunk(StageChunk chunk, Consumer<Response> responder) {
@@ -141,16 +175,16 @@ public final class UploadRegistry {
             return;
         }
         if (chunk.offset() > (existing == null ? 0 : existing.upload.getNextOffset())) {
-            boolean isGranted = existing != null
-                    && chunk.offset() < existing.grant.getWindow().grantedOffset();
+            boolean isGranted = existing != null && chunk.offset() < existing.grant.getGrantedOffset();
             earlyChunks.holdChunk(chunk, isGranted, responder);
             return;
         }
-        Entry entry = openEntry(chunk.uploadId(), chunk.digest(), chunk.size(), responder);
+        Entry entry = openEntry(new BlobRequest.OpenUpload(chunk.uploadId(), chunk.digest(), chunk.size()), responder);
         if (entry == null) {
             return;
         }
         entry.grant.recordArrival(chunk.offset());
+        entry.staging.recordChunk(chunk.uploadId(), chunk.offset());
         entry.upload.addChunk(chunk.offset(), chunk.payload(), result -> {
             if (result == WriteResult.OK) {
                 lastProgressNanos = context.loop().readNanos();
@@ -158,11 +192,11 @@ public final class UploadRegistry {
                 entry.lastActivityNanos = lastProgressNanos;
                 pacer.paceChunk(() -> {
                     entry.grant.advanceWindow();
-                    responder.accept(entry.grant.getWindow());
+                    responder.accept(entry.getWindow());
                 });
             } else {
                 removeEntry(chunk.uploadId(), entry);
-                responder.accept(describeFailure(context.view(), result));
+                responder.accept(entry.describeResult(result));
             }
         });
         earlyChunks
@@ -185,8 +219,9 @@ public final class UploadRegistry {
                 || !entry.upload.getDigest().equals(digest)) {
             return null;
         }
+        boolean mayCommit = entry.staging.tryStartCommit();
         removeEntry(uploadId, entry);
-        return entry.upload;
+        return mayCommit ? entry.upload : null;
     }
 
     /** Ends the upload for good. Its earlier requests may still arrive, and must not open it again. */
@@ -203,12 +238,12 @@ public final class UploadRegistry {
         Entry entry = entries.get(uploadId);
         if (entry != null) {
             removeEntry(uploadId, entry);
-            entry.upload.abort();
         }
     }
 
     /** Returns the upload, which is opened if it is new, and records a request for it. Returns null after a refusal. */
-    private @Nullable Entry openEntry(long uploadId, Digest digest, long size, Consumer<Response> responder) {
+    private @Nullable Entry openEntry(BlobRequest.OpenUpload request, Consumer<Response> responder) {
+        long uploadId = request.uploadId();
         if (!entries.containsKey(uploadId) && !openUploadAccount.tryReserve(OPEN_UPLOAD_BYTES)) {
             responder.accept(context.view()
                     .createFailure(
@@ -216,15 +251,15 @@ public final class UploadRegistry {
                             "the node has uploadCount=%d open uploads".formatted(entries.size())));
             return null;
         }
-        Entry entry = entries.computeIfAbsent(uploadId, _ -> new Entry(digest, size));
+        Entry entry = entries.computeIfAbsent(uploadId, _ -> new Entry(request));
         WriteResult status = entry.upload.getStatus();
         if (status != WriteResult.OK) {
             dropUpload(uploadId);
-            responder.accept(describeFailure(context.view(), status));
+            responder.accept(entry.describeResult(status));
             return null;
         }
         entry.lastActivityNanos = context.loop().readNanos();
-        expectedBlobs.renewDigest(digest);
+        expectedBlobs.renewDigest(request.digest());
         return entry;
     }
 
@@ -233,12 +268,13 @@ public final class UploadRegistry {
             entry.grant.close();
             openUploadAccount.release(OPEN_UPLOAD_BYTES);
             answerOpen(entry, describeFailure(context.view(), WriteResult.ABORTED));
+            entry.staging.removeUser();
         }
     }
 
     private void answerGrant(Entry entry) {
         lastProgressNanos = context.loop().readNanos();
-        answerOpen(entry, entry.grant.getWindow());
+        answerOpen(entry, entry.getWindow());
     }
 
     /** An empty window extends the client's deadline, so it is sent only while the queue moves. */
@@ -246,7 +282,7 @@ public final class UploadRegistry {
         answerOpen(
                 entry,
                 context.loop().readNanos() - lastProgressNanos < STALL_TIMEOUT_NANOS
-                        ? entry.grant.getWindow()
+                        ? entry.getWindow()
                         : createStallFailure());
     }
 
