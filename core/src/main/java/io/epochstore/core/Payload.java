@@ -47,6 +47,7 @@ public final class Payload {
 
     /** Not null if the content is not in memory. */
     private @Nullable ReferenceCounted fileReferences;
+
     private @Nullable Summary summary;
 
     /** Creates a payload that can only be loaded, or sent to a {@link FileRange.Sink}. */

@@ -56,6 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final long timeoutNanos;
     private final boolean isSurplus;
     private final InputBacklog backlog = new InputBacklog();
+    private final BodyReader bodyReader;
     private final ResponseWriter writer;
     private final ProcessingResponse processingResponse;
     private ServerLoop loop;
@@ -109,6 +110,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.isSurplus = isSurplus;
         isLastExchange = isSurplus;
         loop = assignment.getTargetLoop();
+        bodyReader = new BodyReader(channel);
         writer = new ResponseWriter(channel, this::recordProgress);
         processingResponse = new ProcessingResponse(writer);
     }
@@ -125,12 +127,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext unused, Object message) {
+        bodyReader.beginReads();
         backlog.addLast((HttpObject) message);
         advance();
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext unused) {
+        bodyReader.completeReads();
         if (account != null) {
             loop.getIncompleteHeads().setByteCount(this, decoder.getHeldBytes());
         }
@@ -242,6 +246,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void expectBodyBytes(int byteCount) {
+        bodyReader.setExpectedBytes(byteCount);
+    }
+
     void writeProcessingLine() {
         processingResponse.writeNextLine();
     }
@@ -294,6 +302,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         exchange = null;
         bodyConsumer = null;
         isBodyPaused = false;
+        bodyReader.setExpectedBytes(0);
         if (completedExchange != null) {
             releaseQueueSlot();
             completedExchange.complete();

@@ -218,6 +218,13 @@ public final class HttpExchange {
         }
     }
 
+    /** Lets the connection wait for, and read at once, up to {@code byteCount} further bytes of the body, for which the consumer has memory. */
+    public void expectBodyBytes(int byteCount) {
+        if (!isComplete) {
+            connection.expectBodyBytes(byteCount);
+        }
+    }
+
     /**
      * Sends a line of a {@code 102 Processing} response after each {@code interval}, until the final response begins. Called on the loop,
      * after the request body has ended. HTTP/1.0 has no interim responses.

@@ -12,7 +12,7 @@ import java.time.Duration;
 public record HttpLimits(int maxConnectionCount, Duration timeout) {
     public static final HttpLimits DEFAULTS = new HttpLimits(8192, Duration.ofSeconds(60));
 
-    /** The most bytes of one read from a socket, and of one call of {@link BodyConsumer#acceptContent}. */
+    /** The most bytes of one call of {@link BodyConsumer#acceptContent}, and of one read from a socket unless {@link BodyReader} permits more. */
     static final int MAX_READ_BYTES = 64 << 10;
 
     /** The connections that are accepted beyond {@code maxConnectionCount}, so that health checks get through. */

@@ -7,7 +7,6 @@ import io.epochstore.net.InputCompactor;
 import io.epochstore.net.ServerSockets;
 import io.epochstore.net.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
@@ -139,8 +138,7 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.MAX_READ_BYTES));
+        channel.config().setRecvByteBufAllocator(new BodyReader.Allocator());
         if (tlsAcceptor == null) {
             startConnection(channel);
         } else {

@@ -9,7 +9,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
  * Keeps one socket's {@code SO_RCVLOWAT} just below what a large frame still lacks. The kernel then wakes the loop a few
  * times for the frame, and not for each packet. See {@code journal/large-blobs.md}.
  */
-final class ReceiveThreshold {
+public final class ReceiveThreshold {
     private static final ChannelOption<Integer> SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 
     /** Small enough that a slow link still shows progress several times a second. */
@@ -21,7 +21,7 @@ final class ReceiveThreshold {
     private int thresholdBytes = 1;
 
     /** Called after each round of reads, since a threshold above the missing bytes would never be reached. */
-    void setMissingBytes(Channel channel, int missingBytes) {
+    public void setMissingBytes(Channel channel, int missingBytes) {
         awaitAllBytes(channel, Math.min(missingBytes, MAX_BYTES + MARGIN_BYTES));
     }
 

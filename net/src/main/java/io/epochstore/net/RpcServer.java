@@ -44,7 +44,7 @@ public final class RpcServer implements AutoCloseable {
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Bounds the memory of the large writes that socket threads receive before their admission. */
-    private static final int MAX_ASSEMBLED_FRAME_COUNT = 32;
+    static final int MAX_ASSEMBLED_FRAME_COUNT = 32;
 
     final ServerAdmission admission;
     final Semaphore assemblyPermits = new Semaphore(MAX_ASSEMBLED_FRAME_COUNT);

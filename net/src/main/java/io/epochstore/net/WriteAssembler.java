@@ -1,7 +1,6 @@
 package io.epochstore.net;
 
 import io.epochstore.core.Limits;
-import io.epochstore.core.Payload;
 import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.Tag;
@@ -194,14 +193,21 @@ final class WriteAssembler {
         if (write == null) {
             return false;
         }
-        Payload content =
-                write instanceof BlobRequest.Put put ? put.payload() : ((BlobRequest.StageChunk) write).payload();
-        int contentIndex = current.frameBytes - content.getLength();
         int startIndex = Math.floorMod(
-                current.settings.preparer.getBlockOffset(write) - contentIndex, AlignedBuffers.BLOCK_BYTES);
+                computeEndOffset(write, current.settings.preparer) - current.frameBytes, AlignedBuffers.BLOCK_BYTES);
         byte[] head = new byte[MAX_HEAD_BYTES];
         buffer.readBytes(head).setIndex(startIndex, startIndex).writeBytes(head);
         return true;
+    }
+
+    /** Returns how far from a block's boundary the content ends, and with it the frame. */
+    private static int computeEndOffset(BlobRequest.Write write, WritePreparer preparer) {
+        if (write instanceof BlobRequest.StageChunk chunk) {
+            return preparer.getBlockOffset(chunk.size(), chunk.offset())
+                    + chunk.payload().getLength();
+        }
+        int size = ((BlobRequest.Put) write).payload().getLength();
+        return preparer.getBlockOffset(size, 0) + size;
     }
 
     private void completeAssembly(Assembly current) {

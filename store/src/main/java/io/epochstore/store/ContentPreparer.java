@@ -28,12 +28,14 @@ public final class ContentPreparer implements WritePreparer {
     }
 
     @Override
-    public int getBlockOffset(Write write) {
-        if (!(write instanceof StageChunk chunk)) {
-            return 0;
-        }
-        long position = RecordFormat.getChunkPosition(getChunkIndex(chunk)) + RecordFormat.HEADER_BYTES;
-        return Math.floorMod(position, AlignedBuffers.BLOCK_BYTES);
+    public int getBlockOffset(long size, long offset) {
+        return computeBlockOffset(size, offset);
+    }
+
+    /** As {@link #getBlockOffset}, which is the same for every store. */
+    public static int computeBlockOffset(long size, long offset) {
+        long position = RecordFormat.getChunkPosition(getChunkIndex(offset)) + RecordFormat.HEADER_BYTES;
+        return size <= Limits.CHUNK_BYTES ? 0 : Math.floorMod(position, AlignedBuffers.BLOCK_BYTES);
     }
 
     @Override
@@ -47,7 +49,7 @@ public final class ContentPreparer implements WritePreparer {
                         chunk.digest(),
                         chunk.size(),
                         chunk.offset(),
-                        addSummary(chunk.digest(), getChunkIndex(chunk), chunk.payload(), null));
+                        addSummary(chunk.digest(), getChunkIndex(chunk.offset()), chunk.payload(), null));
             default -> write;
         };
     }
@@ -65,7 +67,7 @@ public final class ContentPreparer implements WritePreparer {
                 new ChunkSummary(digest, chunkIndex, content.computeChecksum(), contentDigest, key, tag));
     }
 
-    private static int getChunkIndex(StageChunk chunk) {
-        return (int) (chunk.offset() / Limits.CHUNK_BYTES);
+    private static int getChunkIndex(long offset) {
+        return (int) (offset / Limits.CHUNK_BYTES);
     }
 }

@@ -7,8 +7,8 @@ import io.epochstore.core.message.BlobRequest;
  * that is in its CPU's cache. Thread-safe. See {@code journal/one-pass-writes.md}.
  */
 public interface WritePreparer {
-    /** Returns the offset within a disk block at which the content of {@code write} will be stored. Does not read the content. */
-    int getBlockOffset(BlobRequest.Write write);
+    /** Returns the offset within a disk block at which the chunk at {@code offset} of a blob of {@code size} bytes will be stored. */
+    int getBlockOffset(long size, long offset);
 
     /** Returns an equivalent request whose payload, if it has one, shares the references of the original and has a summary. */
     BlobRequest.Write prepareWrite(BlobRequest.Write write);

@@ -196,7 +196,7 @@ public final class Gateway implements AutoCloseable {
                 .markAsServer();
         var client = new ProtocolClient(
                 loop,
-                new LocalReadTransport(loop, transport, endpoint, replica),
+                new LocalTransport(loop, transport, endpoint, replica),
                 new ClientConfig(List.of(endpoint), timeout, ClientConfig.DEFAULT_MAX_OPERATION_COUNT, false)
                         .withLocalNode(endpoint.name())
                         .withMaxChunkCount(limits.maxChunkCount()),

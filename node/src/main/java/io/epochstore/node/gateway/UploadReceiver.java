@@ -42,6 +42,11 @@ final class UploadReceiver implements BodyConsumer, Upload.Listener {
     }
 
     @Override
+    public void expectContent(int byteCount) {
+        exchange.expectBodyBytes(byteCount);
+    }
+
+    @Override
     public void acceptContent(ByteBuf content) {
         upload.writeContent(new Payload(List.of(content)));
     }

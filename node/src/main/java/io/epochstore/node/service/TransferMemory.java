@@ -17,6 +17,8 @@ public final class TransferMemory {
     /** An upload fills one block while it spools another. A download holds one, and TLS holds a copy of it. */
     static final int BASE_BYTES = 2 * BLOCK_BYTES;
 
+    private static final long MAX_UPLOAD_BYTES = 32 << 20;
+
     private final MemoryBudget budget;
     private final long capacityBytes;
     private final MemoryAccount baseAccount;
@@ -40,6 +42,11 @@ public final class TransferMemory {
         return !budget.isOvercommitted() && account.tryReserve(byteCount)
                 ? null
                 : new Failed(ErrorCode.OVERLOADED, "this node has too many large transfers in progress; retry");
+    }
+
+    /** Returns the most content that one upload keeps in memory. A larger one is spooled. */
+    long getMaxUploadBytes() {
+        return Math.min(capacityBytes / 6, MAX_UPLOAD_BYTES);
     }
 
     /** Whether memory may go to a client that has not yet shown that it is fast. */

@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Receives one blob from a client, verifies it and saves it.
  *
- * <p>If the digest is known and the client is fast, the content streams to the replicas while it arrives. They get the last
- * chunk only after the verification. If the client slows down or that write fails, the blob is written again from the
- * {@link UploadBuffer} once it is complete, so a slow client holds nothing on the replicas.
+ * <p>If the digest is known and the client is fast, the content streams to the replicas while it arrives. If the client slows down or
+ * that write fails, the blob is written again from the {@link UploadBuffer} once it is complete, so a slow client holds nothing on the
+ * replicas.
+ *
+ * <p>Each replica hashes what it receives. So content with a known digest is hashed here only if it leaves the memory, or if the write
+ * ends without a replica's verification. See {@code journal/one-pass-writes.md}.
  */
 public final class Upload {
     /** The transport's end of an upload. */
@@ -27,6 +30,9 @@ public final class Upload {
         /** While the upload is paused, the transport must not call {@link Upload#writeContent}. */
         void setPaused(boolean isPaused);
 
+        /** Tells the transport that it may wait for, and read at once, up to {@code byteCount} further bytes. They still come in pieces. */
+        default void expectContent(int byteCount) {}
+
         /** Called last. A failure can precede the end of the content. */
         void handleResult(PutResult result);
     }
@@ -34,7 +40,7 @@ public final class Upload {
     /** The most bytes in one call of {@link #writeContent}. */
     public static final int MAX_PIECE_BYTES = TransferMemory.BLOCK_BYTES;
 
-    /** Content that is incomplete after this time leaves the memory. */
+    /** The content of a client that is slow for this long leaves the memory. */
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Twice the rate below which the client's write would miss its deadline. */
@@ -65,8 +71,8 @@ public final class Upload {
     /** The source of the write in progress. */
     private @Nullable UploadSource source;
 
-    /** The result of a streamed write that needed no content. The client gets it only if its content is right. */
-    private PutResult.@Nullable Saved earlyResult;
+    /** The result of a write in which no replica verified the content. The client gets it only if its content is right. */
+    private @Nullable PutResult unverifiedResult;
 
     /** Set once the write is one of the node's {@link DetachableWrites}. */
     private @Nullable Digest detachableDigest;
@@ -77,7 +83,8 @@ public final class Upload {
         this.listener = listener;
         memory = service.createTransferMemory();
         file = new SpoolFile(service.loop, service.spool, service.spoolMonitor);
-        buffer = new UploadBuffer(service.loop, file, memory, this::advance, this::handleSpoolFailure);
+        buffer = new UploadBuffer(
+                service.loop, file, memory, request.expectedSize(), this::advance, this::handleSpoolFailure);
     }
 
     public void start() {
@@ -97,7 +104,10 @@ public final class Upload {
         if (state != State.STARTING) {
             return;
         }
-        if (request.expectedSize() > UploadBuffer.MAX_MEMORY_BYTES) {
+        if (request.expectedDigest() == null || isDetachable) {
+            buffer.startHashing();
+        }
+        if (request.expectedSize() > memory.getMaxUploadBytes()) {
             buffer.startSpooling();
             file.checkSpace(
                     request.expectedSize(), failure -> failure.ifPresentOrElse(this::finish, this::beginContent));
@@ -132,6 +142,10 @@ public final class Upload {
             state = State.VERIFYING;
             timer.cancel();
             buffer.endContent();
+            Digest digest = request.expectedDigest();
+            if (digest != null && !buffer.isHashing()) {
+                saveContent(digest);
+            }
             advance();
         }
     }
@@ -170,11 +184,13 @@ public final class Upload {
         timer = service.loop.schedule(TICK_NANOS, this::handleTick);
         if (buffer.getSize() - sizeAtLastTick < MIN_STREAMED_BYTES_PER_TICK) {
             abortWrite();
+            buffer.keepBlocksSmall();
+            if (buffer.getHeldBytes() > TransferMemory.BASE_BYTES) {
+                buffer.startSpooling();
+            }
+            listener.expectContent(0);
         }
         sizeAtLastTick = buffer.getSize();
-        if (buffer.getSize() > TransferMemory.BASE_BYTES) {
-            buffer.startSpooling();
-        }
     }
 
     private void startStreamingIfFast() {
@@ -191,7 +207,8 @@ public final class Upload {
 
     private void advance() {
         if (state == State.RECEIVING) {
-            boolean mustPause = buffer.getSize() != request.expectedSize() && !buffer.reserveNextBlock();
+            boolean mustPause = buffer.getSize() != request.expectedSize() && !buffer.reserveNextPiece();
+            listener.expectContent(buffer.getFreeBlockBytes());
             if (mustPause != isPaused) {
                 isPaused = mustPause;
                 listener.setPaused(mustPause);
@@ -204,12 +221,13 @@ public final class Upload {
         }
     }
 
+    /** Takes the content's digest or, unless the buffer is hashing, the expected one. */
     private void saveContent(Digest digest) {
         Failed mismatch = request.findMismatch(digest, buffer.getSize());
         if (mismatch != null) {
             finish(mismatch);
-        } else if (earlyResult != null) {
-            finish(earlyResult);
+        } else if (unverifiedResult != null) {
+            finish(unverifiedResult);
         } else {
             state = State.SAVING;
             if (isDetachable && service.detachableWrites.tryAddWrite(digest, service.loop.readNanos())) {
@@ -235,23 +253,32 @@ public final class Upload {
     }
 
     private void startWrite(Digest digest, long size, Runnable onClosed) {
-        var newSource = new UploadSource(buffer, size, onClosed);
+        var newSource = new UploadSource(buffer, size, buffer.isHashing(), onClosed);
         source = newSource;
         service.startWrite(request, digest, newSource, result -> {
             if (newSource.equals(source)) {
-                handleWriteResult(result);
+                handleWriteResult(result, newSource.isVerifiedByReplica());
             }
         });
     }
 
-    private void handleWriteResult(PutResult result) {
-        if (state == State.SAVING) {
+    private void handleWriteResult(PutResult result, boolean isVerifiedByReplica) {
+        if (state == State.SAVING && (isVerifiedByReplica || buffer.isHashing())) {
             // The source stays open, since the third copy continues in the background.
             releaseResources();
             reportResult(result);
+        } else if (state == State.SAVING) {
+            state = State.VERIFYING;
+            unverifiedResult = result;
+            source = null;
+            buffer.startHashing();
+            advance();
         } else {
             abortWrite();
-            earlyResult = result instanceof PutResult.Saved saved ? saved : null;
+            if (result instanceof PutResult.Saved) {
+                unverifiedResult = result;
+                buffer.startHashing();
+            }
         }
     }
 

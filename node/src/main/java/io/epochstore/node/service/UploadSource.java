@@ -18,10 +18,13 @@ final class UploadSource implements BlobSource {
     private final long size;
     private final Runnable onClosed;
     private final List<PendingRead> pendingReads = new ArrayList<>();
-    private boolean isVerified;
+    private final boolean isTrusted;
+    private boolean isComplete;
+    private boolean isVerifiedByReplica;
     private boolean isAborted;
 
-    UploadSource(UploadBuffer buffer, long size, Runnable onClosed) {
+    UploadSource(UploadBuffer buffer, long size, boolean isTrusted, Runnable onClosed) {
+        this.isTrusted = isTrusted;
         this.buffer = buffer;
         this.size = size;
         this.onClosed = onClosed;
@@ -37,7 +40,7 @@ final class UploadSource implements BlobSource {
     public void readChunk(long offset, int length, Consumer<ChunkResult> callback) {
         if (isAborted) {
             callback.accept(ABORTED);
-        } else if ((isVerified || offset + length < size) && buffer.canRead(offset, length)) {
+        } else if ((isComplete || offset + length < size) && buffer.canRead(offset, length)) {
             buffer.readChunk(offset, length, callback);
         } else {
             pendingReads.add(new PendingRead(offset, length, callback));
@@ -51,9 +54,23 @@ final class UploadSource implements BlobSource {
         onClosed.run();
     }
 
-    /** Called once the content has the expected digest. */
+    @Override
+    public boolean isTrusted() {
+        return isTrusted;
+    }
+
+    @Override
+    public void recordVerification() {
+        isVerifiedByReplica = true;
+    }
+
+    boolean isVerifiedByReplica() {
+        return isVerifiedByReplica;
+    }
+
+    /** Called once the content has the expected size and, if it is being hashed, the expected digest. */
     void permitLastChunk() {
-        isVerified = true;
+        isComplete = true;
     }
 
     /** Fails all reads, which ends the write. */

@@ -7,14 +7,17 @@ import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest.OpenUpload;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.NetworkConditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -195,26 +198,66 @@ class UploadTest extends ServiceTestBase {
     }
 
     @Test
-    void withholdsLastChunkOfWrongContent() {
-        Digest digest = Digest.compute(createContent(BLOB_BYTES));
+    void withholdsLastChunkOfWrongContentThatItSpools() {
+        int size = 2 * BLOB_BYTES;
+        Digest digest = Digest.compute(createContent(size));
 
-        assertFails(
-                startUpload(new UploadRequest(digest, BLOB_BYTES, null), createContent(BLOB_BYTES)),
-                ErrorCode.DIGEST_MISMATCH);
+        assertFails(startUpload(new UploadRequest(digest, size, null), createContent(size)), ErrorCode.DIGEST_MISMATCH);
+
         assertThat(listSentRequests(StageChunk.class))
                 .isNotEmpty()
-                .allMatch(chunk -> chunk.offset() + Limits.CHUNK_BYTES < BLOB_BYTES);
+                .allMatch(chunk -> chunk.offset() + Limits.CHUNK_BYTES < size);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 1 << 20, 2 << 20, BLOB_BYTES})
+    void namesTheDigestOfWrongContentAndStoresNothing(int size) {
+        Digest digest = Digest.compute(createContent(size));
+        TestWriter writer = startUpload(new UploadRequest(digest, size, null), createContent(size));
+
+        assertFails(writer, ErrorCode.DIGEST_MISMATCH);
+
+        assertThat(((Failed) writer.result).message())
+                .contains(Digest.compute(writer.content).toString());
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(stores).allMatch(store -> store.getCopyState(digest) == CopyState.ABSENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 1 << 20, 2 << 20, BLOB_BYTES})
+    void verifiesContentOfSavedDigest(int size) {
+        byte[] content = createContent(size);
+        Digest digest = saveBlob(content).digest();
+
+        assertFails(startUpload(new UploadRequest(digest, size, null), createContent(size)), ErrorCode.DIGEST_MISMATCH);
+        assertSaves(startPut(content));
+    }
+
+    /** No replica reads the wrong bytes, since another client has staged that chunk. */
+    @Test
+    void verifiesContentThatSharesAnotherUpload() {
+        byte[] content = createContent(BLOB_BYTES);
+        Digest digest = Digest.compute(content);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            call(nodeId, new OpenUpload(7, digest, BLOB_BYTES, true));
+            call(nodeId, new StageChunk(7, digest, BLOB_BYTES, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES)));
+        }
+        content[0]++;
+
+        assertFails(startUpload(new UploadRequest(digest, BLOB_BYTES, null), content), ErrorCode.DIGEST_MISMATCH);
     }
 
     @Test
-    void verifiesStreamedContentOfSavedDigest() {
-        byte[] content = createContent(BLOB_BYTES);
-        Digest digest = saveBlob(content).digest();
+    void takesTheLargeBlockFromAClientThatStalls() {
+        TestWriter writer = startPut(createContent(1 << 20));
+        writer.endOffset = 1000;
+        waitUntil(() -> service.getBudget().getUsedBytes() >= Limits.CHUNK_BYTES);
 
-        assertFails(
-                startUpload(new UploadRequest(digest, BLOB_BYTES, null), createContent(BLOB_BYTES)),
-                ErrorCode.DIGEST_MISMATCH);
-        assertSaves(startPut(content));
+        scheduler.runFor(Duration.ofNanos(Upload.TICK_NANOS * 3 / 2));
+
+        assertThat(service.getBudget().getUsedBytes()).isEqualTo(TransferMemory.BASE_BYTES);
+        writer.endOffset = writer.content.length;
+        assertSaves(writer);
     }
 
     @Test

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.FileRange;
+import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.store.format.FileNames;
+import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
@@ -17,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +62,37 @@ final class LocalDiskTest {
                 }
             }
         }
+    }
+
+    /** Some parts are aligned in memory as in the file, and there are more than one system call takes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4000, 8192})
+    void writesAlignedAndOtherPartsTogether(int startPosition) throws IOException {
+        var random = new SplittableRandom(startPosition);
+        var expected = new ByteArrayOutputStream();
+        expected.write(new byte[startPosition]);
+        List<Payload> parts = new ArrayList<>();
+        for (int index = 0; index < 160; index++) {
+            byte[] bytes = new byte[index % 2 == 0 ? random.nextInt(3) * 2500 : random.nextInt(256 << 10, 300_000)];
+            random.nextBytes(bytes);
+            if (index % 2 == 0) {
+                parts.add(new Payload(bytes));
+            } else {
+                int offset = (expected.size() + (random.nextInt(8) == 0 ? 1 : 0)) % AlignedBuffers.BLOCK_BYTES;
+                ByteBuf buffer = AlignedBuffers.SHARED.allocateBuffer(offset + bytes.length);
+                parts.add(new Payload(List.of(buffer.setIndex(offset, offset).writeBytes(bytes))));
+            }
+            expected.write(bytes);
+        }
+
+        try (LocalDisk disk = LocalDisk.open(directory);
+                DiskFile file = disk.openOrCreateFile("data")) {
+            file.write(startPosition, parts);
+        }
+
+        parts.forEach(Payload::release);
+        assertThat(Arrays.mismatch(Files.readAllBytes(directory.resolve("data")), expected.toByteArray()))
+                .isEqualTo(-1);
     }
 
     @Test

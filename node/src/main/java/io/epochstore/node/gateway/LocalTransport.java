@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Passes the reads of the gateway's own node to its replica without a socket, which saves two copies and the encryption. The
- * replica handles them as it does any read, so "absent" and damage have the same meaning. Confined to the gateway's loop.
+ * Passes the reads and large writes of the gateway's own node to its replica without a socket, which saves two copies and the encryption. The
+ * replica handles them as it does any other, so "absent" and damage have the same meaning. Confined to the gateway's loop.
  */
-final class LocalReadTransport implements Transport {
+final class LocalTransport implements Transport {
     private final EventLoop loop;
     private final Transport remoteTransport;
     private final Endpoint localEndpoint;
@@ -31,7 +31,7 @@ final class LocalReadTransport implements Transport {
     /** The reads of this iteration of the loop, which together wake the replica's thread once. */
     private final List<Runnable> batch = new ArrayList<>();
 
-    LocalReadTransport(EventLoop loop, Transport remoteTransport, Endpoint localEndpoint, LocalReplica replica) {
+    LocalTransport(EventLoop loop, Transport remoteTransport, Endpoint localEndpoint, LocalReplica replica) {
         this.loop = loop;
         this.remoteTransport = remoteTransport;
         this.localEndpoint = localEndpoint;
@@ -42,16 +42,36 @@ final class LocalReadTransport implements Transport {
     public void sendRequest(
             Endpoint target, Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         boolean isRead = request instanceof BlobRequest.ReadInline || request instanceof BlobRequest.Read;
-        if (!isRead || !target.equals(localEndpoint)) {
+        boolean isBulkWrite = request instanceof BlobRequest.Write && lane != Lane.INTERACTIVE;
+        if (!(isRead || isBulkWrite) || !target.equals(localEndpoint)) {
             remoteTransport.sendRequest(target, lane, request, timeoutNanos, handler);
             return;
         }
-        var read = new PendingRead(timeoutNanos, handler);
+        var call = new PendingCall(timeoutNanos, handler);
         long deadlineNanos = loop.readNanos() + timeoutNanos;
+        if (isBulkWrite) {
+            submitWrite((BlobRequest.Write) request, deadlineNanos, call);
+            return;
+        }
         if (batch.isEmpty()) {
             loop.execute(this::submitBatch);
         }
-        batch.add(() -> replica.handler().handleRequest(request, deadlineNanos, read::relayResponse));
+        batch.add(() -> replica.handler().handleRequest(request, deadlineNanos, call::relayResponse));
+    }
+
+    /** Prepares the content on this thread, which has received it, after the copies for other nodes have left. */
+    private void submitWrite(BlobRequest.Write write, long deadlineNanos, PendingCall call) {
+        PayloadCarrier.visitPayloads(write, Payload::retain);
+        loop.execute(() -> loop.execute(() -> {
+            Request prepared = replica.preparer().prepareWrite(write);
+            replica.loop().execute(() -> {
+                try {
+                    replica.handler().handleRequest(prepared, deadlineNanos, call::relayResponse);
+                } finally {
+                    PayloadCarrier.visitPayloads(write, Payload::release);
+                }
+            });
+        }));
     }
 
     @Override
@@ -65,12 +85,12 @@ final class LocalReadTransport implements Transport {
         replica.loop().execute(() -> reads.forEach(Runnable::run));
     }
 
-    private final class PendingRead {
+    private final class PendingCall {
         private final Consumer<Response> handler;
         private final EventLoop.Timer timer;
         private boolean isTimedOut;
 
-        PendingRead(long timeoutNanos, Consumer<Response> handler) {
+        PendingCall(long timeoutNanos, Consumer<Response> handler) {
             this.handler = handler;
             timer = loop.schedule(timeoutNanos, () -> {
                 isTimedOut = true;

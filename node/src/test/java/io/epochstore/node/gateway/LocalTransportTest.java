@@ -10,6 +10,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.rpc.Transport;
+import io.epochstore.core.rpc.WritePreparer;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
 import io.epochstore.testkit.Scheduler;
@@ -23,10 +24,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LocalReadTransportTest {
+class LocalTransportTest implements WritePreparer {
     private static final Endpoint LOCAL_NODE = new Endpoint("node-1", "node", 1);
     private static final byte[] CONTENT = {1, 2, 3};
     private static final Request READ = new BlobRequest.ReadInline(1, Digest.compute(CONTENT));
@@ -37,16 +39,43 @@ class LocalReadTransportTest {
     private final List<Request> remoteRequests = new ArrayList<>();
     private final List<Object> results = new ArrayList<>();
     private Payload storedContent = new Payload(CONTENT);
-    private final Transport transport = new LocalReadTransport(
+    private final Transport transport = new LocalTransport(
             scheduler.createLoop(),
             (_, _, request, _, _) -> remoteRequests.add(request),
             LOCAL_NODE,
-            new LocalReplica(
-                    replicaLoop,
-                    (_, responder) -> responder.accept(new Response.Content(1, CONTENT.length, storedContent))));
+            new LocalReplica(replicaLoop, this::handleRequest, this));
+
+    @Override
+    public int getBlockOffset(long size, long offset) {
+        return 0;
+    }
+
+    @Override
+    public BlobRequest.Write prepareWrite(BlobRequest.Write write) {
+        results.add(write);
+        return write;
+    }
 
     @Test
-    void bypassesTheNetworkOnlyForReadsOfItsOwnNode() {
+    void preparesALargeWriteOfItsOwnNodeAndKeepsItsContentUntilTheReplicaHasIt() {
+        ByteBuf buffer = Unpooled.directBuffer().writeZero(100_000);
+        var write = new BlobRequest.Put(1, Digest.EMPTY_BLOB, new Payload(List.of(buffer)));
+        replicaLoop.pause();
+
+        transport.sendRequest(LOCAL_NODE, write.getLane(), write, TIMEOUT.toNanos(), _ -> {});
+        buffer.release();
+        scheduler.runFor(TIMEOUT.multipliedBy(2));
+
+        assertThat(results).containsExactly(write);
+        assertThat(buffer.refCnt()).isOne();
+        replicaLoop.resume();
+        scheduler.runFor(TIMEOUT);
+        assertThat(buffer.refCnt()).isZero();
+        assertThat(remoteRequests).isEmpty();
+    }
+
+    @Test
+    void bypassesTheNetworkForReadsOfItsOwnNodeButNotForSmallWrites() {
         Request write = new BlobRequest.Put(1, Digest.compute(CONTENT), CONTENT);
         sendRequest(LOCAL_NODE, READ);
         sendRequest(LOCAL_NODE, write);
@@ -80,6 +109,10 @@ class LocalReadTransportTest {
 
         assertThat(results).containsExactly(Digest.compute(CONTENT), ErrorCode.UNAVAILABLE);
         assertThat(references.release()).isTrue();
+    }
+
+    private void handleRequest(Request request, Consumer<Response> responder) {
+        responder.accept(new Response.Content(1, CONTENT.length, storedContent));
     }
 
     private void sendRequest(Endpoint target, Request request) {
