@@ -174,7 +174,7 @@ final class ForwardedWrite extends ClientOperation {
                 return;
             }
             sendWrite(
-                    new BlobRequest.Put(context.router.getEpoch(), namespaceId, digest, content, getPartitionEpoch()),
+                    new BlobRequest.Put(context.router.getEpoch(), namespaceId, digest, getPartitionEpoch(), content),
                     size <= Limits.MAX_INLINE_BYTES ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                     response -> {
                         recordPutResponse(response);

@@ -295,7 +295,7 @@ final class ReplicaWrite extends WriteSequence {
                 pendingPut = getTrafficClass() == TrafficClass.BULK_WRITE ? peer.createSentRequest(Lane.BULK) : null;
                 peer.sendContentRequest(
                         getTrafficClass(),
-                        new Put(requestEpoch, operation.namespaceId, operation.digest, content, requestPartitionEpoch),
+                        new Put(requestEpoch, operation.namespaceId, operation.digest, requestPartitionEpoch, content),
                         content.getLength(),
                         REQUEST_TIMEOUT_NANOS,
                         response -> {

@@ -89,7 +89,7 @@ class PartitionEpochTest extends NodeTestBase {
     }
 
     private static Put createPut(long epoch, long partitionEpoch) {
-        return new Put(epoch, Claim.DEFAULT_NAMESPACE_ID, DIGEST, new Payload(CONTENT), partitionEpoch);
+        return new Put(epoch, Claim.DEFAULT_NAMESPACE_ID, DIGEST, partitionEpoch, new Payload(CONTENT));
     }
 
     private long publishUnrelatedEpoch() {

@@ -41,8 +41,7 @@ public final class ContentPreparer implements WritePreparer {
     @Override
     public Write prepareWrite(Write write) {
         return switch (write) {
-            case Put put ->
-                new Put(put.epoch(), put.namespaceId(), put.digest(), prepareBlob(put.digest(), put.payload()));
+            case Put put -> put.withPayload(prepareBlob(put.digest(), put.payload()));
             case StageChunk chunk ->
                 new StageChunk(
                         chunk.uploadId(),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.store.format.RecordType;
 import io.epochstore.store.format.SegmentSummary;
@@ -66,6 +68,18 @@ final class PreparedContentTest {
         assertThat(ContentPreparer.findContentDigest(prepared)).isEqualTo(blob.digest());
         assertThat(((ChunkSummary) prepared.findSummary()).tag()).isNull();
         assertThat(ContentPreparer.findContentDigest(prepared.slice(0, 99_999))).isNull();
+    }
+
+    @Test
+    void keepsEveryOtherComponentOfAWrite() {
+        TestBlob blob = TestBlob.createRandom(fixture.random, 100_000);
+        var content = new Payload(blob.content());
+        for (var write : List.of(
+                new BlobRequest.Put(1, 2, blob.digest(), 3, content),
+                new BlobRequest.StageChunk(1, blob.digest(), 2, 3, content))) {
+            assertThat(Request.CODEC.encode(fixture.store.getContentPreparer().prepareWrite(write)))
+                    .isEqualTo(Request.CODEC.encode(write));
+        }
     }
 
     @Test

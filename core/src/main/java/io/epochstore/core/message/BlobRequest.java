@@ -97,7 +97,7 @@ public sealed interface BlobRequest extends Request {
         long namespaceId();
     }
 
-    /** A step of a write to one replica. */
+    /** A step of a write to one replica. A payload is the last component, so that a node can decode the rest before it has arrived. */
     sealed interface Write extends BlobRequest, Relayable {
         Digest digest();
 
@@ -121,11 +121,15 @@ public sealed interface BlobRequest extends Request {
             long epoch,
             @Since(value = 4, isEssential = true) long namespaceId,
             Digest digest,
-            Payload payload,
-            @Since(4) long partitionEpoch)
+            @Since(4) long partitionEpoch,
+            Payload payload)
             implements Write, InNamespace, PayloadCarrier {
         public Put(long epoch, long namespaceId, Digest digest, Payload payload) {
-            this(epoch, namespaceId, digest, payload, 0);
+            this(epoch, namespaceId, digest, 0, payload);
+        }
+
+        public Put withPayload(Payload newPayload) {
+            return new Put(epoch, namespaceId, digest, partitionEpoch, newPayload);
         }
 
         public Put(long epoch, Digest digest, Payload payload) {
