@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the space of removed copies and claims, one job at a time: it deletes the files of large blobs and the segments without a
@@ -47,6 +48,11 @@ final class Reclaimer {
         final long version;
         int nextIndex;
 
+        /** The records in segments below this index are accounted. A purge scan takes it beyond {@link #nextIndex}. */
+        int accountedCount;
+
+        int purgeScanIndex;
+
         Removal(Garbage garbage, long version) {
             this.garbage = garbage;
             this.version = version;
@@ -62,6 +68,9 @@ final class Reclaimer {
 
     /** The files that recovery found without a claim, while it could not read all claim records. */
     private final List<Garbage> unclaimedFiles = new ArrayList<>();
+
+    /** The removals that {@link #scanForPurges} has yet to visit, newest first. None of them is freed meanwhile. */
+    private final Deque<Removal> purgeScans = new ArrayDeque<>();
 
     private long removedBytes;
     private long burstStartNanos;
@@ -103,17 +112,26 @@ final class Reclaimer {
         }
     }
 
-    /** Takes what single removals from the index have left. With {@code isUrgent}, it precedes the earlier garbage. */
-    void collectGarbage(boolean isUrgent) {
+    /** Takes what single removals from the index have left. */
+    void collectGarbage() {
         GarbageList garbage = context.index().takeGarbage();
         if (garbage.hasSegmentCopy()) {
             extendBurst();
         }
-        if (garbage.getLength() > 0 && isUrgent) {
-            removals.addFirst(createRemoval(garbage));
-        } else if (garbage.getLength() > 0) {
+        if (garbage.getLength() > 0) {
             removals.add(createRemoval(garbage));
         }
+    }
+
+    /** Has the purged blobs among all removals so far deleted before the others, and hastens the running job. */
+    void prioritizePurges() {
+        collectGarbage();
+        purgeScans.clear();
+        for (Removal removal : removals) {
+            removal.purgeScanIndex = removal.nextIndex;
+            purgeScans.addFirst(removal);
+        }
+        pacer.setUrgent(true);
     }
 
     long computeReclaimableBytes() {
@@ -128,7 +146,7 @@ final class Reclaimer {
     void poll() {
         pacer.sampleWriteRate();
         hasEndedEntries = context.index().countEndedEntries() > MAX_ENDED_ENTRY_COUNT;
-        collectGarbage(false);
+        collectGarbage();
         if (context.space().isLow()) {
             releaseUnclaimedContent();
         }
@@ -136,6 +154,9 @@ final class Reclaimer {
                 unclaimedFiles.stream().filter(this::hasPurgedCopy).toList();
         purgedFiles.forEach(this::addReleasedRecords);
         unclaimedFiles.removeAll(purgedFiles);
+        if (!purgedFiles.isEmpty()) {
+            prioritizePurges();
+        }
         long nowNanos = context.loop().readNanos();
         if (nowNanos - lastReviewNanos >= REVIEW_INTERVAL_NANOS) {
             // Finds the segments whose compaction failed, or that a lower threshold now includes.
@@ -206,8 +227,10 @@ final class Reclaimer {
     private void runJob() {
         Segment segment = context.segments().peekDirtySegment();
         boolean isUrgent = segment != null && segment.hasPurgedRecord;
-        pacer.setUrgent(isUrgent);
-        if (hasDurableRemoval() && !isUrgent) {
+        pacer.setUrgent(isUrgent || !purgeScans.isEmpty());
+        if (!purgeScans.isEmpty()) {
+            scanForPurges();
+        } else if (hasDurableRemoval() && !isUrgent) {
             processRemovals();
         } else if (segment == null || (segment.liveBytes > 0 && !isUrgent && !mayCleanSegments())) {
             isRunning = !removals.isEmpty();
@@ -236,10 +259,14 @@ final class Reclaimer {
 
     /** Claims that were superseded just now keep a compacted segment. It must be deleted before the next takes the reserve. */
     private void completeCleanup(Segment segment) {
+        if (segment.hasPurgedRecord && segment.liveBytes > 0) {
+            // Later removals in this segment may be what has kept it. Accounting for them marks it dirty again.
+            prioritizePurges();
+        }
         if (segment.liveClaimBytes == 0) {
             runJob();
         } else {
-            collectGarbage(false);
+            collectGarbage();
             pacer.runAfterRemovals(this::runJob);
         }
     }
@@ -253,28 +280,65 @@ final class Reclaimer {
                 removals.removeFirst().garbage.free();
                 continue;
             }
-            Copy claimRecord = removal.garbage.findClaimRecordAt(removal.nextIndex);
-            if (claimRecord != null) {
-                context.segments().recordGarbage(claimRecord);
-            }
-            Copy copy = removal.garbage.findCopyAt(removal.nextIndex++);
-            if (copy != null && copy.hasOwnFile() && !copy.isMissing()) {
-                files.add(copy);
-            } else if (copy != null) {
-                recordSegmentGarbage(copy);
+            Copy file = accountRecords(removal, removal.nextIndex++);
+            if (file != null) {
+                files.add(file);
             }
         }
-
-        List<String> fileNames = files.stream()
-                .flatMap(copy -> Stream.of(ChunkHashes.findFileName(copy), copy.getFileName()))
-                .filter(Objects::nonNull)
-                .toList();
-        deleteFiles(fileNames, () -> {
+        deleteFiles(listFileNames(files), () -> {
             for (Copy copy : files) {
                 removedBytes -= copy.size();
                 context.space().recordDeallocation(copy.getDiskBytes());
             }
         });
+    }
+
+    /**
+     * Passes the queue of file deletions, which can take hours. It deletes only the files of purged blobs, whose space {@link
+     * #processRemovals} still accounts, and accounts the garbage in segments, without which none can be compacted.
+     */
+    private void scanForPurges() {
+        Removal removal = purgeScans.getFirst();
+        if (!checkpointSaver.isSaved(removal.version)) {
+            pacer.scheduleAfterSave(this::runJob);
+            return;
+        }
+        List<Copy> files = new ArrayList<>();
+        int endIndex = Math.min(removal.garbage.getLength(), removal.purgeScanIndex + MAX_STEP_COPIES);
+        while (removal.purgeScanIndex < endIndex && files.size() < MAX_STEP_FILES) {
+            Copy file = accountRecords(removal, removal.purgeScanIndex++);
+            if (file != null && context.isPurged(file.digest())) {
+                files.add(file);
+            }
+        }
+        if (removal.purgeScanIndex == removal.garbage.getLength()) {
+            purgeScans.removeFirst();
+        }
+        deleteFiles(listFileNames(files), () -> {});
+    }
+
+    /** Accounts the records in segments at {@code index}, once. Returns the copy at that index if it has its own file. */
+    private @Nullable Copy accountRecords(Removal removal, int index) {
+        Copy copy = removal.garbage.findCopyAt(index);
+        boolean hasFile = copy != null && copy.hasOwnFile() && !copy.isMissing();
+        if (index == removal.accountedCount) {
+            removal.accountedCount++;
+            Copy claimRecord = removal.garbage.findClaimRecordAt(index);
+            if (claimRecord != null) {
+                context.segments().recordGarbage(claimRecord);
+            }
+            if (copy != null && !hasFile) {
+                recordSegmentGarbage(copy);
+            }
+        }
+        return hasFile ? copy : null;
+    }
+
+    private static List<String> listFileNames(List<Copy> copies) {
+        return copies.stream()
+                .flatMap(copy -> Stream.of(ChunkHashes.findFileName(copy), copy.getFileName()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void recordSegmentGarbage(Copy copy) {

@@ -151,7 +151,9 @@ final class SegmentCleanup {
 
     private void reclaimGarbage() {
         addGap(segment.sizeBytes);
-        pacer.setUrgent(segment.hasPurgedRecord);
+        if (segment.hasPurgedRecord) {
+            pacer.setUrgent(true);
+        }
         if (isMerge || segment.hasPurgedRecord || exceedsThreshold(holeBytes)) {
             relocateRecords(0, () -> punchHoles(0));
         } else {

@@ -141,6 +141,9 @@ public final class SegmentStore implements BlobStore {
         recovered
                 .unindexedFiles()
                 .forEach(mayHaveUnreadClaims ? reclaimer::addUnclaimedFiles : reclaimer::addReleasedRecords);
+        if (!index.getCutoffs().byDigest().isEmpty()) {
+            reclaimer.prioritizePurges();
+        }
         indexTasks = new IndexTasks(context);
     }
 
@@ -300,11 +303,13 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void raiseCutoffs(Cutoffs cutoffs, Consumer<WriteResult> callback) {
-        reclaimer.collectGarbage(false);
+        Cutoffs previous = index.getCutoffs();
         if (index.raiseCutoffs(cutoffs)) {
             setClusterVersion(RecordFormat.CLAIMS_VERSION);
             cutoffVersion = index.getVersion();
-            reclaimer.collectGarbage(true);
+            if (!index.getCutoffs().byDigest().equals(previous.byDigest())) {
+                reclaimer.prioritizePurges();
+            }
             indexTasks.startSweep();
         }
         checkpointSaver.awaitSave(cutoffVersion, callback);
@@ -561,7 +566,7 @@ public final class SegmentStore implements BlobStore {
     }
 
     private void saveRemovals() {
-        reclaimer.collectGarbage(false);
+        reclaimer.collectGarbage();
         if (!checkpointSaver.isSaved(index.getRemovalVersion())) {
             saveCheckpoint();
         }

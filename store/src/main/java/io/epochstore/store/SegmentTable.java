@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class SegmentTable {
     private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
     private final LinkedHashSet<Segment> dirtySegments = new LinkedHashSet<>();
+
+    /** The dirty segments that have a purged blob, which precede the others. */
+    private final LinkedHashSet<Segment> purgedSegments = new LinkedHashSet<>();
+
     private int lastId;
 
     Segment createSegment() {
@@ -40,7 +44,7 @@ final class SegmentTable {
 
     void removeSegment(Segment segment) {
         segments.remove(segment.id);
-        dirtySegments.remove(segment);
+        markClean(segment);
     }
 
     /** Renewals leave a steady trickle of claim records, which are too small for a hole. The periodic review finds those. */
@@ -52,9 +56,11 @@ final class SegmentTable {
         }
     }
 
-    /** A segment without live bytes goes first, since deleting it costs least, and so does one with a purged blob. */
+    /** A segment without live bytes goes first, since deleting it costs least. */
     void markDirty(Segment segment) {
-        if (segment.liveBytes == 0 || segment.hasPurgedRecord) {
+        if (segment.hasPurgedRecord) {
+            purgedSegments.add(segment);
+        } else if (segment.liveBytes == 0) {
             dirtySegments.addFirst(segment);
         } else {
             dirtySegments.add(segment);
@@ -63,10 +69,12 @@ final class SegmentTable {
 
     @Nullable
     Segment peekDirtySegment() {
-        return dirtySegments.isEmpty() ? null : dirtySegments.getFirst();
+        LinkedHashSet<Segment> queue = purgedSegments.isEmpty() ? dirtySegments : purgedSegments;
+        return queue.isEmpty() ? null : queue.getFirst();
     }
 
     void markClean(Segment segment) {
+        purgedSegments.remove(segment);
         dirtySegments.remove(segment);
     }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Claim;
 import io.epochstore.core.Cutoffs;
+import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +147,41 @@ final class CutoffTest {
         fixture.runForSeconds(10);
 
         assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+        assertThat(neighbors).allMatch(fixture::isReadable);
+    }
+
+    /** At this pace, each of the backlog's files takes a second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgePrecedesTheDeletionOfEndedBlobs(boolean isRestarted) {
+        fixture.options = StoreFixture.deriveOptions(fixture.options, 64 << 10, new ReclaimPolicy(4096, 0.3, 64 << 10));
+        fixture.restart();
+        fixture.enableClaims();
+        List<TestBlob> backlog = storeBlobs(100, Limits.CHUNK_BYTES + 1, OLD);
+        List<TestBlob> neighbors = storeBlobs(20, 300, OTHER);
+        storeBlobs(20, 300, OLD);
+        fixture.writeBlob(blob, OTHER);
+        fixture.raiseCutoffs(END_OLD);
+        fixture.runForSeconds(2);
+        List<String> files = fixture.listFiles(".blob");
+        TestBlob endedBlob =
+                backlog.stream().max(Comparator.comparing(TestBlob::digest)).orElseThrow();
+        assertThat(files).anyMatch(name -> name.contains(endedBlob.digest().toString()));
+
+        fixture.raiseCutoffs(
+                StoreFixture.createPurge(blob.digest(), 30).merge(StoreFixture.createPurge(endedBlob.digest(), 30)));
+        if (isRestarted) {
+            fixture.restartAfterPowerLoss();
+        }
+        fixture.runForSeconds(25);
+
+        assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+        assertThat(fixture.listFiles(".blob"))
+                .hasSizeGreaterThan(50)
+                .noneMatch(name -> name.contains(endedBlob.digest().toString()));
+        fixture.runForSeconds(200);
+        assertThat(fixture.listFiles(".blob")).isEmpty();
+        assertThat(fixture.store.getStatus().reclaimableBytes()).isZero();
         assertThat(neighbors).allMatch(fixture::isReadable);
     }
 
