@@ -1,19 +1,27 @@
 package io.epochstore.simulator;
 
 import io.epochstore.client.Evidence;
+import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.codec.NestedValue;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.core.runtime.Lane;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.NamespaceArguments;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
@@ -21,7 +29,9 @@ import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
+import io.epochstore.testkit.SimulatedLoop;
 import io.epochstore.testkit.SimulatedNetwork;
+import io.epochstore.testkit.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,15 +49,25 @@ final class RetentionSchedule {
     /** A write of such a blob begins with a commit. */
     private static final int LARGE_BLOB_BYTES = Limits.MAX_INLINE_BYTES + 1;
 
-    static final Map<String, Consumer<RetentionSchedule>> SCHEDULES = new TreeMap<>(Map.of(
-            "a member syncs while its peers verify a copy for a new claim", RetentionSchedule::syncDuringVerification,
-            "the last claim of a copy ends while another is pending", RetentionSchedule::endClaimDuringAppend,
-            "a former member releases a claim that a member lacks", RetentionSchedule::releaseLackingClaim,
-            "two members miss a new generation", RetentionSchedule::missGeneration,
-            "a member pulls the claims of a namespace that its map lacks", RetentionSchedule::pullUnknownNamespace,
-            "the claim of a damaged copy ends", RetentionSchedule::endDamagedCopy,
-            "one of two copies is damaged in an expiring namespace", RetentionSchedule::checkTwoCopies,
-            "a member misses a renewal", RetentionSchedule::missRenewal));
+    static final Map<String, Consumer<RetentionSchedule>> SCHEDULES = new TreeMap<>(Map.ofEntries(
+            Map.entry(
+                    "a member syncs while its peers verify a copy for a new claim",
+                    RetentionSchedule::syncDuringVerification),
+            Map.entry(
+                    "the last claim of a copy ends while another is pending", RetentionSchedule::endClaimDuringAppend),
+            Map.entry("a former member releases a claim that a member lacks", RetentionSchedule::releaseLackingClaim),
+            Map.entry("two members miss a new generation", RetentionSchedule::missGeneration),
+            Map.entry(
+                    "a member pulls the claims of a namespace that its map lacks",
+                    RetentionSchedule::pullUnknownNamespace),
+            Map.entry("the claim of a damaged copy ends", RetentionSchedule::endDamagedCopy),
+            Map.entry("one of two copies is damaged in an expiring namespace", RetentionSchedule::checkTwoCopies),
+            Map.entry("a member misses a renewal", RetentionSchedule::missRenewal),
+            Map.entry("a recovery forgets a cutoff", RetentionSchedule::forgetCutoff),
+            Map.entry("a recovery forgets a purge", RetentionSchedule::forgetPurge),
+            Map.entry("a recovery forgets a longer retention", RetentionSchedule::forgetLongerRetention),
+            Map.entry("a recovery forgets a namespace", RetentionSchedule::forgetNamespace),
+            Map.entry("a peer sends a false cutoff", RetentionSchedule::sendFalseCutoff)));
 
     private final Environment environment;
     private final Simulation simulation;
@@ -119,13 +139,7 @@ final class RetentionSchedule {
         dropMessages(SyncRequest.PullLogs.class, memberC);
         client.putBlob(NAMESPACE, digest, _ -> {});
         waitForClient();
-        int formerMemberId = cluster.getMap().findNode(memberC.getName()).id();
-        simulation.operator.submitOperation(
-                cluster.log.findLeader(), OperationType.DRAIN, List.of(memberC.getName()), _ -> {});
-        simulation.waitUntil(
-                "the drain",
-                TIMEOUT,
-                () -> cluster.getMap().getNode(formerMemberId).state() == NodeState.DRAINED);
+        drainMemberC();
         removeFilters();
 
         StorageMachine newMember = cluster.listMachines().stream()
@@ -219,6 +233,111 @@ final class RetentionSchedule {
         restartMemberA();
     }
 
+    /** The stores keep a cutoff that is two generations ahead of the backup. */
+    private void forgetCutoff() {
+        LedgerState backup = cluster.log.getState();
+        Digest digest = saveBlob(NAMESPACE, 16);
+        changeNamespace(OperationType.OPEN_GENERATION, NamespaceArguments.of(NAMESPACE));
+        changeNamespace(OperationType.OPEN_GENERATION, NamespaceArguments.of(NAMESPACE));
+        runMillis(4000);
+        long generation = cluster.getMap().namespaces().findByName(NAMESPACE).openGeneration();
+        changeNamespace(OperationType.SWEEP, NamespaceArguments.of(NAMESPACE).withGeneration(generation));
+        recoverAndWrite(backup, digest);
+    }
+
+    private void forgetPurge() {
+        LedgerState backup = cluster.log.getState();
+        Digest digest = saveBlob(NAMESPACE, 16);
+        simulation.operator.purgeDigest(digest);
+        simulation.waitUntil(
+                "the purge", TIMEOUT, () -> cluster.getMap().namespaces().isPurged(digest));
+        recoverAndWrite(backup, digest);
+    }
+
+    /** The operator takes several of the backup's retentions to repeat the change. */
+    private void forgetLongerRetention() {
+        NamespaceArguments arguments = NamespaceArguments.of("y");
+        changeNamespace(
+                OperationType.CREATE_NAMESPACE,
+                arguments.withRetention(Duration.ofSeconds(2).toNanos()));
+        LedgerState backup = cluster.log.getState();
+        NamespaceArguments extension =
+                arguments.withRetention(Duration.ofHours(1).toNanos());
+        changeNamespace(OperationType.UPDATE_NAMESPACE, extension);
+        Digest digest = saveBlob("y", 16);
+        cluster.log.recoverFromBackup(backup);
+        runMillis(20_000);
+        changeNamespace(OperationType.UPDATE_NAMESPACE, extension);
+        simulation.operator.changeSetting(Setting.DELETION_PAUSED, "0");
+        runMillis(20_000);
+        client.getBlob(
+                digest,
+                result -> Invariant.RETENTION_PERIOD.require(
+                        result instanceof GetResult.Found, () -> "a read within the retention has " + result));
+    }
+
+    /** The final audit reads the blob, whose claim a drain has moved while no map had its namespace. */
+    private void forgetNamespace() {
+        LedgerState backup = cluster.log.getState();
+        changeNamespace(OperationType.CREATE_NAMESPACE, NamespaceArguments.of("y"));
+        saveBlob("y", 16);
+        cluster.log.recoverFromBackup(backup);
+        runMillis(5000);
+        drainMemberC();
+    }
+
+    /** C knows of a newer epoch when it loses the ledger, and only a faulty process at B's address answers with a map. */
+    private void sendFalseCutoff() {
+        saveBlob(NAMESPACE, 16);
+        ClusterMap map = cluster.getMap();
+        Endpoint victim = memberC.getEndpoint();
+        addFilter((source, target, message) -> message instanceof Response.MapUpdate
+                && target.equals(victim)
+                && (memberB.isRunning() || !source.equals(memberB.getEndpoint())));
+        simulation.operator.changeSetting(Setting.SCRUB_RATE, "1KiB");
+        runMillis(1000);
+        filterRemovals.add(environment.network.blockLinks((source, target) ->
+                source.equals(victim) && cluster.log.listEndpoints().contains(target)));
+        runMillis(3000);
+
+        long epoch = map.epoch() + 1;
+        Namespace swept =
+                map.namespaces().findByName(NAMESPACE).withOpenGeneration(epoch).withCutoff(epoch);
+        var delta =
+                new MapDelta(epoch, List.of(), List.of(), List.of(), null, null, 0, List.of(swept), new TreeMap<>());
+        var update = new Response.MapUpdate(epoch, NestedValue.EMPTY, List.of(MapDelta.CODEC.encode(delta)));
+        memberB.stop(StorageMachine.StopKind.KILL);
+        SimulatedLoop faultyLoop = environment.scheduler.createLoop();
+        SimulatedTransport faultyPeer = environment.network.attach(memberB.getEndpoint(), faultyLoop);
+        faultyPeer.setRequestHandler((request, responder) -> {
+            if (request instanceof Request.GetMap) {
+                responder.accept(update);
+            }
+        });
+        var announcement = new Request.AnnounceMap(epoch, memberB.getEndpoint());
+        faultyPeer.sendRequest(victim, Lane.INTERACTIVE, announcement, TIMEOUT.toNanos(), _ -> {});
+        runMillis(10_000);
+        faultyLoop.kill();
+        memberB.start();
+    }
+
+    /** The nodes have the time to apply what the recovery then forgets. */
+    private void recoverAndWrite(LedgerState backup, Digest digest) {
+        runMillis(3000);
+        cluster.log.recoverFromBackup(backup);
+        runMillis(5000);
+        writeBlob(NAMESPACE, digest);
+        client.getBlob(digest, _ -> {});
+    }
+
+    private void drainMemberC() {
+        int nodeId = cluster.getMap().findNode(memberC.getName()).id();
+        simulation.operator.submitOperation(
+                cluster.log.findLeader(), OperationType.DRAIN, List.of(memberC.getName()), _ -> {});
+        simulation.waitUntil(
+                "the drain", TIMEOUT, () -> cluster.getMap().getNode(nodeId).state() == NodeState.DRAINED);
+    }
+
     /** Ends the current set, so that every member reports a synced epoch. */
     private void restartMemberA() {
         runMillis(3000);
@@ -230,15 +349,19 @@ final class RetentionSchedule {
         return environment.createBlob(size, digest -> cluster.getMap().getPartition(digest) == 0);
     }
 
-    /** Returns once the members have had the time to pull each other's logs. */
     private Digest saveBlob(String namespaceName, int size) {
         Digest digest = createBlob(size);
+        writeBlob(namespaceName, digest);
+        return digest;
+    }
+
+    /** Returns once the members have had the time to pull each other's logs. */
+    private void writeBlob(String namespaceName, Digest digest) {
         client.putBlob(
                 namespaceName,
                 digest,
                 result -> Invariant.LIVENESS.require(result instanceof PutResult.Saved, result::toString));
         runMillis(4000);
-        return digest;
     }
 
     private void changeNamespace(OperationType type, NamespaceArguments arguments) {

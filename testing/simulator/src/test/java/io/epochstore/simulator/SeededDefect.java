@@ -172,6 +172,15 @@ enum SeededDefect {
             new SourcePatch("client.WriteTarget", "map.namespaces().isPurged(digest)", "false"),
             new SourcePatch("node.replica.WriteHandler", "if (view.getNamespaces().isPurged(digest))", "if (false)")),
     PURGE_NOT_APPLIED("node.membership.CutoffApplier", "table.purgeEpochs()", "new TreeMap<>()"),
+    PURGE_WITHOUT_EPOCH(
+            "core.Cutoffs", "claim.generation() < byDigest.getOrDefault(digest, 0L)", "byDigest.containsKey(digest)"),
+    TRUST_PEER_MAP("node.membership.KnownMaps", "&& map.namespaces().equals(ledgerMap.namespaces())", ""),
+    RECOVERY_KEEPS_GENERATION("ledger.state.RetentionRecovery", "if (!namespace.isClosed())", "if (false)"),
+    RECOVERY_COUNTS_GENERATIONS(
+            "ledger.state.RetentionRecovery",
+            "namespace.withOpenGeneration(map.epoch())",
+            "namespace.withOpenGeneration(namespace.openGeneration() + 1)"),
+    RECOVERY_WITHOUT_PAUSE("ledger.state.RetentionRecovery", ".withValue(Setting.DELETION_PAUSED.getKey(), \"1\")", ""),
     TWO_INDEXES_REPLACE_VERIFICATION(
             "client.ExistenceCheck",
             "answers.countAnswers(Answer.ACKNOWLEDGED) == ReplicaSet.SIZE",
@@ -230,6 +239,10 @@ enum SeededDefect {
                     case DAMAGED_COPY_OUTLIVES_ITS_CLAIMS -> "the claim of a damaged copy ends";
                     case TWO_INDEXES_REPLACE_VERIFICATION -> "one of two copies is damaged in an expiring namespace";
                     case RENEWAL_KEEPS_LOG_POSITION, SYNC_ONLY_OPEN_GENERATION -> "a member misses a renewal";
+                    case RECOVERY_KEEPS_GENERATION, RECOVERY_COUNTS_GENERATIONS -> "a recovery forgets a cutoff";
+                    case RECOVERY_WITHOUT_PAUSE -> "a recovery forgets a longer retention";
+                    case PURGE_WITHOUT_EPOCH -> "a recovery forgets a purge";
+                    case TRUST_PEER_MAP -> "a peer sends a false cutoff";
                     default -> null;
                 });
     }

@@ -20,12 +20,14 @@ import io.epochstore.simulator.cluster.DataDirectory;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.testkit.NetworkObserver;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Checks the nodes' side of retention: which claims they acknowledge (R2, R3), and that they drop what has ended (R5, R8). */
 final class ClaimChecker implements ClusterListener, NetworkObserver {
@@ -34,6 +36,9 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
 
     private final Cluster cluster;
     private final Map<StorageMachine, Adoption> adoptions = new HashMap<>();
+
+    /** The last namespaces of each ledger that a recovery has replaced. */
+    private final List<NamespaceTable> lostTables = new ArrayList<>();
 
     /** The ledger's fenced epoch, by the time at which it was committed. */
     private final NavigableMap<Long, Long> fencedEpochsByNanos = new TreeMap<>(Map.of(-1L, 0L));
@@ -45,9 +50,10 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
         this.cluster = cluster;
     }
 
-    /** Whether the ledger has ended the claim, so that any node may have dropped it. */
+    /** Whether this ledger or a lost one has ended the claim, so that any node may have dropped it. */
     boolean hasEnded(Digest digest, Claim claim) {
-        return cluster.getMap().namespaces().hasEnded(digest, claim.namespaceId(), claim.generation());
+        return Stream.concat(Stream.of(cluster.getMap().namespaces()), lostTables.stream())
+                .anyMatch(table -> table.hasEnded(digest, claim.namespaceId(), claim.generation()));
     }
 
     /**
@@ -100,6 +106,11 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
         if (retention.isDefaultSweepable() && !oldState.retention().isDefaultSweepable()) {
             defaultFenceNanos = cluster.environment.readNanos();
         }
+    }
+
+    @Override
+    public void observeRecovery(LedgerState lost, LedgerState recovered) {
+        lostTables.add(lost.map().namespaces());
     }
 
     @Override

@@ -18,6 +18,9 @@ public interface ClusterListener {
     /** The commit that is reported next has accepted {@code operation}. */
     default void observeAcceptance(LedgerState oldState, Operation operation) {}
 
+    /** A recovery has replaced the state {@code lost}. */
+    default void observeRecovery(LedgerState lost, LedgerState recovered) {}
+
     default void observeAdoption(StorageMachine machine, ClusterMap map) {}
 
     /** The machine has released these claims of {@code partition}. */

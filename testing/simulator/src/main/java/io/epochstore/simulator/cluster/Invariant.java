@@ -57,6 +57,8 @@ public enum Invariant {
     CHECK_ONLY_RENEWS,
     /** R5, R8: a node keeps no claim that its map ends, and no copy without a claim, and neither stores nor serves a purged blob. */
     ENDED_CLAIM,
+    /** R7, R9: a blob stays for the retention that the operator has last set, even if a recovery has forgotten that. */
+    RETENTION_PERIOD,
     /** A listing has every blob that was retained throughout, once and in order. */
     COMPLETE_LISTING,
     /** A request is refused for its namespace or a purge only if that was true during the request. */

@@ -152,8 +152,11 @@ public final class LedgerMember {
             coordinator = new Coordinator(config, loop, transport, this);
             transport.setRequestHandler(coordinator);
             coordinator.serveDatagrams(transport);
+            appliedIndex = log.getRecoveryIndex();
             if (log.getCommitIndex() > 0 && environment.drawChance(0.7)) {
-                appliedIndex = environment.random.nextInt(log.getCommitIndex()) + 1;
+                appliedIndex = Math.max(appliedIndex, environment.random.nextInt(log.getCommitIndex()) + 1);
+            }
+            if (appliedIndex > 0) {
                 lastLogIndex = appliedIndex;
                 coordinator.acceptState(appliedIndex, recoverState(appliedIndex));
             }
@@ -218,7 +221,8 @@ public final class LedgerMember {
 
         /** Decodes a snapshot and replays the entries after it, which checks that the state machine is deterministic. */
         private LedgerState recoverState(int logIndex) {
-            int snapshotIndex = Math.max(0, logIndex - environment.random.nextInt(MAX_REPLAYED_ENTRIES));
+            int snapshotIndex =
+                    Math.max(log.getRecoveryIndex(), logIndex - environment.random.nextInt(MAX_REPLAYED_ENTRIES));
             LedgerState state = LedgerFormat.decodeSnapshot(LedgerFormat.encodeSnapshot(log.getStateAt(snapshotIndex)));
             for (int index = snapshotIndex + 1; index <= logIndex; index++) {
                 Command command = LedgerFormat.decodeCommand(log.getEntry(index).command());

@@ -10,6 +10,7 @@ import io.epochstore.ledger.state.LedgerFormat;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.Outcome;
+import io.epochstore.ledger.state.RetentionRecovery;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.ledger.state.Transition;
 import java.util.ArrayDeque;
@@ -60,6 +61,9 @@ public final class OrderedLog {
     private final Deque<Proposal> proposals = new ArrayDeque<>();
     private UnaryOperator<Command> commandFilter = UnaryOperator.identity();
     private @Nullable LedgerMember leader;
+
+    /** The entry that has the first state of the latest recovery, or 0. No member replays it or an earlier one. */
+    private int recoveryIndex;
 
     OrderedLog(Environment environment, ClusterShape shape, List<ClusterListener> listeners) {
         this.environment = environment;
@@ -144,6 +148,27 @@ public final class OrderedLog {
         return transition;
     }
 
+    /**
+     * Replaces the ledger, as {@code ledger recover} does if {@code backup} and the responding nodes lack the later changes of
+     * namespaces, purges and settings. The placement is the newest, and the next epoch stands for the recovery's higher one.
+     */
+    public void recoverFromBackup(LedgerState backup) {
+        environment.trace(() -> "recover the ledger from the backup of epoch=" + backup.getEpoch());
+        environment.countPath("ledger.recovery");
+        members.forEach(LedgerMember::stop);
+        proposals.clear();
+        LedgerState lost = getState();
+        LedgerState recovered = RetentionRecovery.restartRetention(revertRetention(lost, backup));
+        byte[] barrier = encodeCommand(new Command.Barrier());
+        entries.add(
+                new Entry(barrier, new Transition(recovered, Outcome.APPLIED, null, null), environment.readNanos()));
+        epochEntries.add(entries.getLast());
+        recoveryIndex = entries.size();
+        listeners.forEach(listener -> listener.observeRecovery(lost, recovered));
+        members.forEach(LedgerMember::start);
+        electLeader();
+    }
+
     /** Elects a member that can reach a majority, if there is one. It may be the present leader. */
     public void electLeader() {
         List<LedgerMember> candidates = members.stream().filter(this::hasQuorum).toList();
@@ -167,6 +192,10 @@ public final class OrderedLog {
 
     int getCommitIndex() {
         return entries.size();
+    }
+
+    int getRecoveryIndex() {
+        return recoveryIndex;
     }
 
     LedgerMembership getMembershipAt(int logIndex) {
@@ -195,6 +224,35 @@ public final class OrderedLog {
             member.setLastLogIndex(entries.size() + proposals.size());
             environment.scheduler.schedule(environment.drawNanos(0.5, 30), this::commitNextProposal);
         }
+    }
+
+    private static LedgerState revertRetention(LedgerState state, LedgerState backup) {
+        ClusterMap map = state.map();
+        NavigableMap<Long, Operation> operations = new TreeMap<>(state.operations());
+        state.listRetentionOperations().forEach(operation -> operations.remove(operation.id()));
+        backup.listRetentionOperations().forEach(operation -> operations.put(operation.id(), operation));
+        return new LedgerState(
+                new ClusterMap(
+                        map.clusterId(),
+                        map.epoch() + 1,
+                        map.partitionBits(),
+                        backup.map().settings(),
+                        map.nodes(),
+                        map.assignments(),
+                        map.lostDigests(),
+                        map.clusterVersion(),
+                        backup.map().namespaces()),
+                state.nodeRecords(),
+                state.partitionRecords(),
+                operations,
+                state.recentHistory(),
+                state.retiredStoreIds(),
+                state.lastNodeId(),
+                state.lastOperationId(),
+                state.movedBytes(),
+                state.changeRecords(),
+                backup.retention(),
+                null);
     }
 
     private LedgerMember addMember() {

@@ -108,7 +108,7 @@ public final class Operator {
         submitRequest(pickMember(), createRequest(advice), _ -> {});
     }
 
-    void changeSetting(Setting setting, String value) {
+    public void changeSetting(Setting setting, String value) {
         pickMember()
                 .callAdmin(
                         admin -> admin.changeSettings(Map.of(setting.getKey(), value), "simulator", "", null, _ -> {}));
