@@ -2,6 +2,8 @@
 # Sourced by the scripts in bin/ in a checkout, after they have set root_directory and sourced jdk.sh.
 
 build_directory=${root_directory:?}/.build
+# shellcheck disable=SC2034 # The scripts that source this file use it.
+conda_packages=(bazel=9.0.0 sccache=0.11.0 rclone=1.73.3)
 
 # Installs the Debian package of each PROGRAM:PACKAGE argument whose program is not on PATH. PROGRAM may also be
 # the absolute path of any file of the package.
