@@ -1,16 +1,21 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +56,7 @@ abstract class ClientOperation {
     private long lastRetryNanos;
     private boolean isFinished;
     private @Nullable Failure mostSpecificFailure;
+    private @Nullable Set<Integer> refusingNodeIds;
     private EventLoop.@Nullable Timer waitTimer;
 
     /** Created on demand, since most operations need none. */
@@ -211,6 +217,22 @@ abstract class ClientOperation {
                         >= SPECIFIC_ERROR_CODES.indexOf(mostSpecificFailure.code())) {
             mostSpecificFailure = failure;
         }
+    }
+
+    /**
+     * Records {@code failure} of {@code peer}, and returns whether every live member of {@code route} has now refused the credentials.
+     * Fewer may only lag behind a change of the tokens.
+     */
+    final boolean checkRefusal(Failure failure, Peer peer, @Nullable Route route) {
+        if (failure.code() != ErrorCode.UNAUTHORIZED || route == null) {
+            return false;
+        }
+        Set<Integer> nodeIds = Objects.requireNonNullElseGet(refusingNodeIds, HashSet::new);
+        refusingNodeIds = nodeIds;
+        nodeIds.add(peer.getNodeId());
+        return IntStream.range(0, ReplicaSet.SIZE)
+                .filter(route::isLive)
+                .allMatch(index -> nodeIds.contains(route.getPeer(index).getNodeId()));
     }
 
     /** Whether the nodes refuse this client itself, so that the caller must change its credentials or its version. */

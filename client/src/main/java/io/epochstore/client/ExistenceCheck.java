@@ -180,6 +180,9 @@ final class ExistenceCheck extends LookupOperation {
         if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : isAnswerOrMapPending)) {
             return;
         }
+        if (holder != null && answers.expectsPromptAnswer() && prefersAnswerToCompletions()) {
+            return;
+        }
         if (holder != null && entry.needsAllMembers) {
             entry.needsAllMembers = false;
             entry.answers = new ReplicaAnswers(answers.route);
@@ -194,6 +197,12 @@ final class ExistenceCheck extends LookupOperation {
             answers.includeFormerHolders();
             enqueueQueries(entry, answers, true);
         }
+    }
+
+    /** One late answer may decide more digests than a round of completions, each of which reads or copies a blob. */
+    private boolean prefersAnswerToCompletions() {
+        return remainingCount > MAX_CONCURRENT_COMPLETIONS
+                && context.loop.readNanos() - startNanos < REQUEST_TIMEOUT_NANOS;
     }
 
     private void enqueueQueries(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
@@ -247,7 +256,15 @@ final class ExistenceCheck extends LookupOperation {
         }
         Holdings accepted = null;
         if (!(response instanceof Holdings reported) || reported.holdings().size() != queries.size()) {
-            recordFailure(convertToFailure(response));
+            Failure failure = convertToFailure(response);
+            for (DigestQuery query : queries) {
+                Route route = query.answers().route;
+                if (checkRefusal(failure, route.getPeer(query.peerIndex()), route)) {
+                    handleDeadline(failure);
+                    return;
+                }
+            }
+            recordFailure(failure);
         } else {
             awaitAnswerEpoch(reported.epoch());
             accepted = reported;

@@ -119,6 +119,10 @@ final class PartitionListing extends LookupOperation {
         Answer answer = Answer.FAILED;
         if (!(response instanceof BlobList list) || (list.blobs().isEmpty() && !list.isAtEnd())) {
             Failure failure = convertToFailure(response);
+            if (checkRefusal(failure, routedAnswers.route.getPeer(peerIndex), routedAnswers.route)) {
+                handleDeadline(failure);
+                return;
+            }
             recordFailure(failure);
             awaitAnswerEpoch(failure.epoch());
         } else if (list.epoch() != routedAnswers.route.getEpoch()) {

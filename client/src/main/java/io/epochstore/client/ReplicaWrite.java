@@ -348,6 +348,6 @@ final class ReplicaWrite extends WriteSequence {
             // After a timeout, or a failed majority check, the retry finds the copy that this attempt has stored.
             mayHaveAddedCopy |= isSendingContent();
         }
-        operation.handleFailure(failure);
+        operation.handleFailure(failure, getPeer());
     }
 }

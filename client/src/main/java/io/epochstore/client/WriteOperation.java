@@ -315,12 +315,13 @@ final class WriteOperation extends ClientOperation {
         return context.loop.readNanos() - startNanos >= WriteSequence.REQUEST_TIMEOUT_NANOS;
     }
 
-    void handleFailure(Failure failure) {
+    void handleFailure(Failure failure, Peer peer) {
         ErrorCode code = failure.code();
         boolean isStale = code == ErrorCode.STALE_EPOCH;
         if (code == ErrorCode.DIGEST_MISMATCH
                 || code == ErrorCode.TOO_LARGE
                 || (code == ErrorCode.QUOTA_EXCEEDED && isRefusedByQuota())
+                || checkRefusal(failure, peer, context.router.findRoute(digest))
                 || (isStale && fixedEpoch != NEWEST_EPOCH)) {
             abort(new Failed(code, failure.message()));
             return;

@@ -14,6 +14,7 @@ import io.epochstore.core.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,37 @@ class NamespaceTest {
         cluster.getReplica(1).override = _ -> null;
         cluster.scheduler.schedule(Duration.ofSeconds(1).toNanos(), () -> cluster.getReplica(2).override = _ -> null);
         assertThat(putBlob()).isInstanceOf(PutResult.Saved.class);
+    }
+
+    @Test
+    void reportsARefusedTokenAtOnceOnlyIfEveryMemberRefuses() {
+        publishNamespace(SHOW);
+        cluster.failRequests(BlobRequest.class, ErrorCode.UNAUTHORIZED, 1, 2, 3);
+        for (Supplier<Object> call :
+                List.<Supplier<Object>>of(this::putBlob, () -> checkBlob(Evidence.INDEX), () -> listPage(null, 10))) {
+            assertFailed(call.get(), ErrorCode.UNAUTHORIZED);
+            assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(100));
+        }
+
+        cluster.getReplica(1).override = _ -> null;
+        cluster.scheduler.schedule(Duration.ofSeconds(1).toNanos(), () -> cluster.getReplica(2).override = _ -> null);
+        assertThat(putBlob()).isInstanceOf(PutResult.Saved.class);
+    }
+
+    /** Node 3 stands for a substitute, which has none of the blobs. */
+    @Test
+    void checkOfManyBlobsCopiesNoneWhileAHolderIsSlow() {
+        publishNamespace(SHOW);
+        List<Digest> digests = IntStream.range(0, 100)
+                .mapToObj(seed -> cluster.storeBlob(ScriptedReplica.createContent(seed, 10), 1, 2))
+                .toList();
+        cluster.getLoop(2).pause();
+        cluster.scheduler.schedule(Duration.ofMillis(700).toNanos(), cluster.getLoop(2)::resume);
+
+        ExistenceResult result = cluster.await(callback -> client.findMissing(digests, Evidence.INDEX, callback));
+
+        assertThat(result).isEqualTo(new ExistenceResult.Checked(List.of(), List.of()));
+        assertThat(cluster.getReplica(3).countRequests(Put.class)).isZero();
     }
 
     @Test
