@@ -1,11 +1,13 @@
 package io.epochstore.client;
 
 import io.epochstore.client.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.ListedBlob;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest.ListBlobs;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.BlobList;
 import io.epochstore.core.message.Response.Failure;
@@ -25,6 +27,9 @@ final class PartitionListing extends LookupOperation {
     /** Allows for a node that reads a large partition's log between its other requests. */
     private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** The most timeouts for which a listing waits at overloaded nodes. */
+    private static final int MAX_OVERLOAD_TIMEOUTS = 6;
+
     private final String namespaceName;
     private final Digest firstDigest;
     private final int maxCount;
@@ -34,6 +39,9 @@ final class PartitionListing extends LookupOperation {
     private final List<BlobList> lists = new ArrayList<>();
 
     private @Nullable ReplicaAnswers answers;
+
+    /** When a node last showed that it was working, but had no capacity for the list. */
+    private long lastOverloadNanos = startNanos;
 
     PartitionListing(
             OperationContext context,
@@ -91,6 +99,14 @@ final class PartitionListing extends LookupOperation {
         advance();
     }
 
+    /** One failed range would end a listing of thousands, so it outlasts an overload. */
+    @Override
+    long getDeadlineNanos() {
+        long extensionNanos =
+                Math.min(lastOverloadNanos - startNanos, (MAX_OVERLOAD_TIMEOUTS - 1) * context.timeoutNanos);
+        return super.getDeadlineNanos() + extensionNanos;
+    }
+
     @Override
     void handleDeadline(Failure failure) {
         finish(createLookupError(failure));
@@ -119,9 +135,14 @@ final class PartitionListing extends LookupOperation {
         Answer answer = Answer.FAILED;
         if (!(response instanceof BlobList list) || (list.blobs().isEmpty() && !list.isAtEnd())) {
             Failure failure = convertToFailure(response);
-            if (checkRefusal(failure, routedAnswers.route.getPeer(peerIndex), routedAnswers.route)) {
+            Peer peer = routedAnswers.route.getPeer(peerIndex);
+            if (checkRefusal(failure, peer, routedAnswers.route)) {
                 handleDeadline(failure);
                 return;
+            }
+            if (failure.code() == ErrorCode.OVERLOADED
+                    || (failure.code() == ErrorCode.TIMEOUT && peer.getSilenceNanos() < LIST_TIMEOUT_NANOS)) {
+                lastOverloadNanos = context.loop.readNanos();
             }
             recordFailure(failure);
             awaitAnswerEpoch(failure.epoch());

@@ -168,6 +168,22 @@ class NamespaceTest {
     }
 
     @Test
+    void listingWaitsAtOverloadedNodesForSixTimeouts() {
+        publishNamespace(SHOW);
+        Digest digest = cluster.storeBlob(CONTENT, 1, 2, 3);
+        cluster.failRequests(BlobRequest.ListBlobs.class, ErrorCode.OVERLOADED, 1, 2, 3);
+        assertFailed(listPage(null, 10), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.lastLatency).isEqualTo(Duration.ofSeconds(30));
+
+        cluster.scheduler.schedule(
+                Duration.ofSeconds(20).toNanos(),
+                () -> IntStream.of(1, 2, 3).forEach(nodeId -> cluster.getReplica(nodeId).override = _ -> null));
+
+        assertThat(listPage(digest.findPredecessor(), 1))
+                .isEqualTo(new ListResult.Page(List.of(new ListedBlob(digest, CONTENT.length)), digest));
+    }
+
+    @Test
     void listsNothingWithoutACover() {
         publishNamespace(SHOW);
         cluster.failRequests(BlobRequest.ListBlobs.class, ErrorCode.UNAVAILABLE, 2, 3);

@@ -5,8 +5,10 @@ import io.epochstore.cli.common.Parsers;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.ListResult;
+import io.epochstore.client.OperationFailedException;
 import io.epochstore.core.Digest;
 import io.epochstore.core.ListedBlob;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.Endpoint;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -30,8 +33,8 @@ public final class BlobListing {
             description = "The RPC addresses of some storage nodes. A write token then suffices.")
     List<Endpoint> seeds = new ArrayList<>();
 
-    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long a page is retried. Default: 5s.")
-    Duration timeout = ClientConfig.DEFAULT_TIMEOUT;
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long a page is retried. Default: 1m.")
+    Duration timeout = Duration.ofMinutes(1);
 
     @Option(
             names = "--after",
@@ -43,7 +46,7 @@ public final class BlobListing {
     public void printBlobs(Connection connection, String namespaceName, boolean isJson) throws IOException {
         try (EpochstoreClient client = new DataConnection()
                 .createBuilder(connection, seeds, 1)
-                .timeout(timeout)
+                .timeout(Collections.min(List.of(timeout, ClientConfig.DEFAULT_TIMEOUT)))
                 .build()) {
             EpochstoreClient namespace = client.withNamespace(namespaceName);
             if (isJson) {
@@ -70,7 +73,7 @@ public final class BlobListing {
         Digest nextAfterDigest = afterDigest;
         String separator = "\n";
         do {
-            ListResult.Page page = namespace.listBlobs(nextAfterDigest);
+            ListResult.Page page = fetchPage(namespace, nextAfterDigest);
             StringBuilder text = new StringBuilder();
             for (ListedBlob blob : page.blobs()) {
                 if (isJson) {
@@ -85,5 +88,22 @@ public final class BlobListing {
             nextAfterDigest = page.nextAfterDigest();
             // Main reports the error of a closed pipe.
         } while (nextAfterDigest != null && !(output instanceof PrintStream stream && stream.checkError()));
+    }
+
+    /** A client that has never reached the cluster fails after its own, shorter timeout. */
+    private ListResult.Page fetchPage(EpochstoreClient namespace, @Nullable Digest pageAfterDigest) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return namespace.listBlobs(pageAfterDigest);
+            } catch (OperationFailedException e) {
+                if (e.getCode() != ErrorCode.UNAVAILABLE
+                        || namespace.findClusterId() == null
+                        || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                    throw e;
+                }
+                System.err.println("epochstore: retrying a page: " + e.getMessage());
+            }
+        }
     }
 }
