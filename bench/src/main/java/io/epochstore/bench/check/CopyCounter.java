@@ -26,9 +26,11 @@ public final class CopyCounter {
 
     private final Transport transport;
     private final ClusterMap map;
+    private final long namespaceId;
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
 
-    public CopyCounter(Transport transport, ClusterMap map) {
+    public CopyCounter(Transport transport, ClusterMap map, long namespaceId) {
+        this.namespaceId = namespaceId;
         this.transport = transport;
         this.map = map;
     }
@@ -57,7 +59,9 @@ public final class CopyCounter {
         indexesByNodeId.forEach((nodeId, indexes) -> {
             Request request = new BlobRequest.CheckDigests(
                     map.epoch(),
+                    namespaceId,
                     indexes.stream().map(index -> blobs.get(index).digest()).toList(),
+                    false,
                     false);
             transport.sendRequest(map.getNode(nodeId).endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
                 countCopies(nodeId, response, indexes, copyCounts);

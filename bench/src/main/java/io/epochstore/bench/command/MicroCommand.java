@@ -215,7 +215,8 @@ public final class MicroCommand extends SupervisedCommand {
                 concurrency,
                 List.of(new Workload.SizeBucket(1, blobBytes, blobBytes)),
                 List.of(createPhase(MicroMode.GET, durationSeconds)),
-                List.of());
+                List.of(),
+                0);
     }
 
     private Phase createPhase(MicroMode mode, double seconds) {

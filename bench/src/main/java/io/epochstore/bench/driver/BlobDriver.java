@@ -25,6 +25,9 @@ public interface BlobDriver {
 
     void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler);
 
+    /** Has the later calls use this namespace instead of {@code default}. */
+    void selectNamespace(String name);
+
     /** Returns the client's own counters, such as retries and hedged requests. */
     Map<String, Long> getCounters();
 

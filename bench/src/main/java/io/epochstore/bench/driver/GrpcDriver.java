@@ -45,6 +45,10 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
     private final long maxBatchedBytes;
     private final GrpcBatcher<BatchUpdateBlobsRequest.Request> updates;
     private final GrpcBatcher<BatchedRead> reads;
+
+    /** Reads omit it, since they find a digest in any namespace. */
+    private String instanceName = "";
+
     private long retryCount;
 
     /**
@@ -114,6 +118,7 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
     @Override
     public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         var request = FindMissingBlobsRequest.newBuilder()
+                .setInstanceName(instanceName)
                 .addAllBlobDigests(IntStream.range(0, digests.size())
                         .mapToObj(
                                 index -> SizedDigests.createMessage(digests.get(index), sizeByIndex.applyAsLong(index)))
@@ -136,6 +141,11 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
     }
 
     @Override
+    public void selectNamespace(String name) {
+        instanceName = "ns/" + name;
+    }
+
+    @Override
     public Map<String, Long> getCounters() {
         return Map.of("retries", retryCount);
     }
@@ -150,6 +160,7 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
         runAttempts(
                 size,
                 attemptHandler -> new GrpcUpload(
+                                instanceName,
                                 digest,
                                 size,
                                 source,
@@ -161,7 +172,10 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
     private void sendUpdates(List<BatchUpdateBlobsRequest.Request> items, Consumer<List<Reply>> handler) {
         sendBatch(
                 CacheMethods.BATCH_UPDATE_BLOBS,
-                BatchUpdateBlobsRequest.newBuilder().addAllRequests(items).build(),
+                BatchUpdateBlobsRequest.newBuilder()
+                        .setInstanceName(instanceName)
+                        .addAllRequests(items)
+                        .build(),
                 items.size(),
                 (response, index) -> response.getResponses(index).getStatus(),
                 handler);

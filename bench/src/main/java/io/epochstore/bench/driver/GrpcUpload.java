@@ -29,8 +29,14 @@ final class GrpcUpload extends ClientCall.Listener<WriteResponse> {
     private long offset;
     private boolean isFinished;
 
-    GrpcUpload(Digest digest, long size, Source source, Consumer<Status> handler) {
-        resourceName = String.format(Locale.ROOT, "uploads/%s/blobs/%s/%d", UUID.randomUUID(), digest, size);
+    GrpcUpload(String instanceName, Digest digest, long size, Source source, Consumer<Status> handler) {
+        resourceName = String.format(
+                Locale.ROOT,
+                "%suploads/%s/blobs/%s/%d",
+                instanceName.isEmpty() ? "" : instanceName + "/",
+                UUID.randomUUID(),
+                digest,
+                size);
         this.size = size;
         this.source = source;
         this.handler = handler;

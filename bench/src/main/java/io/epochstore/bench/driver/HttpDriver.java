@@ -51,6 +51,7 @@ public final class HttpDriver implements BlobDriver {
     private final LagLimiter lagLimiter = new LagLimiter();
     private final long extraTimeoutNanos;
     private @Nullable Function<Digest, String> firstUrlChooser;
+    private String pathPrefix = "";
     private int activeCount;
     private long retryCount;
 
@@ -105,6 +106,11 @@ public final class HttpDriver implements BlobDriver {
         Call call = new Call(HttpMethod.POST, null, json.length, handler);
         call.requestBody = json;
         submitCall(call);
+    }
+
+    @Override
+    public void selectNamespace(String name) {
+        pathPrefix = "/ns/" + name;
     }
 
     @Override
@@ -187,7 +193,7 @@ public final class HttpDriver implements BlobDriver {
 
         @Override
         public HttpRequest createRequest() {
-            String path = digest == null ? "/v1/find-missing" : "/cas/" + digest;
+            String path = pathPrefix + (digest == null ? "/v1/find-missing" : "/cas/" + digest);
             HttpRequest request = streamedBody != null
                     ? new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path)
                     : new DefaultFullHttpRequest(

@@ -40,6 +40,11 @@ public final class MultiClientDriver implements BlobDriver {
     }
 
     @Override
+    public void selectNamespace(String name) {
+        clients.forEach(client -> client.selectNamespace(name));
+    }
+
+    @Override
     public Map<String, Long> getCounters() {
         Map<String, Long> sums = new TreeMap<>();
         clients.forEach(client -> client.getCounters().forEach((key, count) -> sums.merge(key, count, Long::sum)));

@@ -26,7 +26,7 @@ import java.util.function.IntToLongFunction;
 /** The Java client, called directly on its loop. */
 public final class NativeDriver implements BlobDriver {
     private final EventLoop loop;
-    private final ProtocolClient client;
+    private ProtocolClient client;
 
     public NativeDriver(EventLoop loop, Transport transport, ClientConfig config) {
         this.loop = loop;
@@ -75,6 +75,11 @@ public final class NativeDriver implements BlobDriver {
                                 new Reply.Existence(checked.missing(), checked.undecided());
                             case Failed failed -> convertFailure(failed);
                         }));
+    }
+
+    @Override
+    public void selectNamespace(String name) {
+        client = client.withNamespace(name);
     }
 
     @Override

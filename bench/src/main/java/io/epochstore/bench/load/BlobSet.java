@@ -13,6 +13,7 @@ import io.epochstore.bench.check.Verdict;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.Namespace;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +36,7 @@ public final class BlobSet {
     private static final int MAX_CLUSTER_CONCURRENCY = 8192;
 
     private static final long TARGET_IN_FLIGHT_BYTES = 64 << 20;
+    private static final int CHECK_BATCH_SIZE = 256;
     private static final int MAX_RETRIED_FAILURES = 5000;
 
     private final List<ClientInstance> instances;
@@ -42,6 +44,12 @@ public final class BlobSet {
     private final Preload preload;
     private final Share share;
     private final int concurrency;
+    private final AtomicLong badCheckCount = new AtomicLong();
+
+    /** The blobs of the load that were acknowledged earlier may have expired, and are no part of the set. */
+    private long firstAckNanos = Long.MIN_VALUE;
+
+    private long namespaceId = Namespace.DEFAULT_ID;
 
     public BlobSet(LoadContext context) {
         this.instances = context.instances();
@@ -78,6 +86,34 @@ public final class BlobSet {
         if (verdict != null) {
             throw new BenchException("a preload write failed %d times: %s", MAX_ATTEMPTS, verdict.describeProblem());
         }
+    }
+
+    /** Limits the set to the preload and the blobs acknowledged since {@code newFirstAckNanos}, all in that namespace. */
+    public void selectRetainedBlobs(long newNamespaceId, long newFirstAckNanos) {
+        namespaceId = newNamespaceId;
+        firstAckNanos = newFirstAckNanos;
+    }
+
+    /** Renews this generator's share of the preload. A check that fails is left to the next call. */
+    public void renewPreload(ProblemLog problems) {
+        checkExistence(this::streamPreload, "renewal", verdict -> verdict.status() != Verdict.Status.WRONG, problems);
+    }
+
+    /** Requires the blobs that were acknowledged before {@code endNanos} to be missing, and returns their number. */
+    public long checkExpiry(long endNanos, ProblemLog problems) {
+        IntFunction<Stream<KnownBlob>> expired =
+                index -> streamLog(instances.get(index).acknowledgedBlobs())
+                        .takeWhile(blob -> blob.ackNanos() < endNanos)
+                        .map(blob -> new KnownBlob(blob.digest(), -1, blob.ackNanos()));
+        checkExistence(expired, "expiry", Verdict::isOk, problems);
+        return IntStream.range(0, instances.size())
+                .mapToLong(index -> expired.apply(index).count())
+                .sum();
+    }
+
+    /** Returns the number of checks in which {@link #renewPreload} or {@link #checkExpiry} has found a problem. */
+    public long getBadCheckCount() {
+        return badCheckCount.get();
     }
 
     public long countBlobs() {
@@ -169,7 +205,7 @@ public final class BlobSet {
     private List<BlobLog> findUnderReplicated(ClusterMap map, IntFunction<Stream<KnownBlob>> blobsOfInstance) {
         List<BlobLog> results = instances.stream().map(_ -> new BlobLog()).toList();
         ClosedLoop.runInParallel(instances.size(), index -> {
-            CopyCounter counter = new CopyCounter(instances.get(index).transport(), map);
+            CopyCounter counter = new CopyCounter(instances.get(index).transport(), map, namespaceId);
             Iterator<List<KnownBlob>> batches = blobsOfInstance
                     .apply(index)
                     .gather(Gatherers.windowFixed(Limits.MAX_MESSAGE_DIGESTS))
@@ -184,6 +220,34 @@ public final class BlobSet {
                     }));
         });
         return results;
+    }
+
+    private void checkExistence(
+            IntFunction<Stream<KnownBlob>> blobsOfInstance,
+            String step,
+            Predicate<Verdict> isAccepted,
+            ProblemLog problems) {
+        ClosedLoop.runInParallel(instances.size(), index -> {
+            CheckedClient client = instances.get(index).createCheckedClient(catalog);
+            return ClosedLoop.startTasks(
+                    instances.get(index).loop(),
+                    blobsOfInstance
+                            .apply(index)
+                            .gather(Gatherers.windowFixed(CHECK_BATCH_SIZE))
+                            .iterator(),
+                    1,
+                    (batch, onDone) ->
+                            runWithRetries(MAX_ATTEMPTS, handler -> client.findMissing(batch, handler), verdict -> {
+                                if (!isAccepted.test(verdict)) {
+                                    badCheckCount.incrementAndGet();
+                                    problems.addProblems(
+                                            step + " " + verdict.reason(),
+                                            1,
+                                            () -> step + " " + verdict.describeProblem());
+                                }
+                                onDone.run();
+                            }));
+        });
     }
 
     private static void runWithRetries(
@@ -203,7 +267,8 @@ public final class BlobSet {
 
     private Stream<KnownBlob> streamBlobs(int index) {
         return Stream.concat(
-                streamPreload(index), streamLog(instances.get(index).acknowledgedBlobs()));
+                streamPreload(index),
+                streamLog(instances.get(index).acknowledgedBlobs()).dropWhile(blob -> blob.ackNanos() < firstAckNanos));
     }
 
     private static Stream<KnownBlob> streamLog(BlobLog log) {

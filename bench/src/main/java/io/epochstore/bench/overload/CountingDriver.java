@@ -34,6 +34,11 @@ record CountingDriver(BlobDriver driver, LongAdder pendingCount) implements Blob
     }
 
     @Override
+    public void selectNamespace(String name) {
+        driver.selectNamespace(name);
+    }
+
+    @Override
     public Map<String, Long> getCounters() {
         return driver.getCounters();
     }

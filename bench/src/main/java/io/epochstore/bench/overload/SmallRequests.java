@@ -141,6 +141,7 @@ final class SmallRequests {
                 1,
                 List.of(new Workload.SizeBucket(1, BLOB_BYTES, BLOB_BYTES)),
                 phases,
-                List.of());
+                List.of(),
+                0);
     }
 }

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One generator's part of a run: preload, load and events, the wait for 3 copies, and the read-back. */
 public final class WorkloadRun {
@@ -70,7 +71,19 @@ public final class WorkloadRun {
         log.accept("preloading %,d blobs".formatted(workload.preloadBlobCount()));
         LoadContext context = LoadContext.create(workload, startMillis, generator.getInstances(), generator.getShare());
         BlobSet blobs = new BlobSet(context);
-        blobs.writePreload();
+        if (workload.retentionSeconds() == 0) {
+            blobs.writePreload();
+            return runLoad(context, blobs, null);
+        }
+        try (var namespace = new ExpiringNamespace(
+                generator, blobs, problems, "bench-" + startMillis, workload.retentionSeconds())) {
+            namespace.writePreload();
+            return runLoad(context, blobs, namespace);
+        }
+    }
+
+    private GeneratorResult runLoad(LoadContext context, BlobSet blobs, @Nullable ExpiringNamespace namespace)
+            throws InterruptedException {
         long lostPreloadCount = 0;
         if (generator.needsOpenConnections()) {
             // Gives each client a latency estimate and compiles the read path, which the load would otherwise do at
@@ -95,6 +108,10 @@ public final class WorkloadRun {
                 new EventRunner(workload, clock, maps, generator.getFaults(), injector, environment.operator())) {
             events.startEvents();
             List<CompletableFuture<?>> loads = offerLoad(context, clock, endNanos);
+            if (namespace != null) {
+                log.accept("checked that %,d blobs have expired"
+                        .formatted(namespace.stopExpiry(clock, context.catalog().getMaxSize())));
+            }
             log.accept("waiting for the events to end and for 3 copies of every blob");
             events.finishEvents(deadlineNanos);
             ClosedLoop.waitForAll(loads);
@@ -117,7 +134,7 @@ public final class WorkloadRun {
                     RunClock.toSeconds(Math.max(0, audit.reachedNanos() - endNanos)),
                     listCrashedProcesses(maps.getLatestMap()));
             return createResult(
-                    countOutcomes(blobCount, lostCount, audit), observations, counters, events.listResults());
+                    countOutcomes(blobs, blobCount, lostCount, audit), observations, counters, events.listResults());
         }
     }
 
@@ -195,9 +212,10 @@ public final class WorkloadRun {
                         .toList();
     }
 
-    private GeneratorResult.Counts countOutcomes(long blobCount, long lostCount, BlobSet.CopyAudit audit) {
+    private GeneratorResult.Counts countOutcomes(
+            BlobSet blobs, long blobCount, long lostCount, BlobSet.CopyAudit audit) {
         return new GeneratorResult.Counts(
-                recorders.stream().mapToLong(LoadRecorder::getWrongCount).sum(),
+                recorders.stream().mapToLong(LoadRecorder::getWrongCount).sum() + blobs.getBadCheckCount(),
                 recorders.stream().mapToLong(LoadRecorder::getFailedCount).sum(),
                 recorders.stream().mapToLong(LoadRecorder::getPermittedCount).sum(),
                 blobCount,

@@ -3,7 +3,11 @@ package io.epochstore.bench.workload;
 import java.util.List;
 import java.util.Map;
 
-/** A validated workload file. {@code docs/benchmark.md} defines the format. */
+/**
+ * A validated workload file. {@code docs/benchmark.md} defines the format.
+ *
+ * @param retentionSeconds 0 if the blobs are in {@code default}, and so never expire
+ */
 public record Workload(
         String name,
         long seed,
@@ -14,7 +18,8 @@ public record Workload(
         int clientCount,
         List<SizeBucket> sizes,
         List<Phase> phases,
-        List<Event> events) {
+        List<Event> events,
+        int retentionSeconds) {
 
     /** The cluster at the start of the run. */
     public record ClusterShape(int nodeCount, int rackCount, int ledgerCount, Map<String, String> settings) {}

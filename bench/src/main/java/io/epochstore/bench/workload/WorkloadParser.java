@@ -19,6 +19,9 @@ public final class WorkloadParser {
     static final int MAX_NODE_COUNT = 10_000;
     static final double MAX_SECONDS = 86_400;
 
+    /** A read may choose a blob whose write ended 10 s ago, and that write and the read may each take 5 s. */
+    private static final int MIN_RETENTION_SECONDS = 20;
+
     private static final int MAX_FILE_BYTES = 16 << 20;
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -69,8 +72,12 @@ public final class WorkloadParser {
                 fields.getObjects("phases", 1).stream()
                         .map(WorkloadParser::parsePhase)
                         .toList(),
-                EventParser.parseEvents(fields.getObjects("events", 0), cluster));
+                EventParser.parseEvents(fields.getObjects("events", 0), cluster),
+                fields.getInt("retention_s", MIN_RETENTION_SECONDS, (int) MAX_SECONDS, 0));
         fields.rejectUnknownFields();
+        if (workload.retentionSeconds() > 0) {
+            checkExpiry(workload);
+        }
         double deadlineSeconds = workload.getDurationSeconds() + workload.settleTimeoutSeconds();
         for (Event event : workload.events()) {
             if (event.atSeconds() + event.durationSeconds() > deadlineSeconds) {
@@ -80,6 +87,18 @@ public final class WorkloadParser {
             }
         }
         return workload;
+    }
+
+    /** The generator must know which blobs have expired, and must choose none of them. */
+    private static void checkExpiry(Workload workload) {
+        if (workload.preloadBlobCount() == 0) {
+            throw new BenchException("retention_s needs preload_blobs above 0");
+        }
+        for (Phase phase : workload.phases()) {
+            if (phase.duplicatePutFraction() > 0 || phase.putFraction() * phase.opsPerSecond() == 0) {
+                throw new BenchException("retention_s needs PUTs in every phase, and no duplicate_put_fraction");
+            }
+        }
     }
 
     private static Workload.ClusterShape parseCluster(JsonFields fields) {

@@ -28,7 +28,8 @@ class DiskBenchmarkTest {
             1,
             List.of(new Workload.SizeBucket(1, 1000, 1000)),
             List.of(new Phase(0.2, 1000, 0.5, 0.5, 1, 0, new Phase.ReadChoice(0, 0, 0, 0, 0, 0))),
-            List.of());
+            List.of(),
+            0);
 
     @Test
     void writesThreeCopiesAndTheShareOfMovedBytes(@TempDir Path directory) throws Exception {

@@ -79,6 +79,11 @@ final class InMemoryStore implements BlobDriver, Transport {
     }
 
     @Override
+    public void selectNamespace(String name) {
+        throw new UnsupportedOperationException("name=" + name);
+    }
+
+    @Override
     public Map<String, Long> getCounters() {
         return Map.of();
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.Fixtures;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,7 @@ class WorkloadParserTest {
         "fleet, 14, 20",
         "large, 3, 2",
         "misses, 0, 0",
+        "expiry, 4, 0",
         "duplicates-small, 0, 0",
         "duplicates-large, 0, 0"
     })
@@ -70,6 +73,19 @@ class WorkloadParserTest {
     @CsvSource({"put, phases[0].mix.put is null", "recent_fraction, phases[0].recent_fraction is null"})
     void rejectsNullInsteadOfUsingTheDefault(String key, String expectedMessage) {
         String json = Fixtures.createWorkloadJson("").replaceFirst("(\"%s\": )[\\d.]+".formatted(key), "$1null");
+
+        assertThatThrownBy(() -> Fixtures.parseWorkload(json)).hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention_s, 19, retention_s is 19",
+        "preload_blobs, 0, needs preload_blobs",
+        "put, 0, needs PUTs in every phase"
+    })
+    void rejectsExpiryOfBlobsThatReadsMayChoose(String key, int value, String expectedMessage) throws IOException {
+        String json = Files.readString(Path.of("../workloads/expiry.json"))
+                .replaceFirst("(\"%s\": )[\\d.]+".formatted(key), "$1" + value);
 
         assertThatThrownBy(() -> Fixtures.parseWorkload(json)).hasMessageContaining(expectedMessage);
     }
