@@ -121,6 +121,9 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
             return;
         }
         adoptions.put(machine, new Adoption(table, cluster.environment.readNanos()));
+        if (!lostTables.isEmpty() && map.epoch() == cluster.getMap().epoch()) {
+            checkOpenGenerations(machine, table);
+        }
         for (Digest digest : machine.getDirectory().listIndexedDigests()) {
             List<Claim> claims = machine.getDirectory().listClaims(digest);
             Invariant.ENDED_CLAIM.require(
@@ -164,5 +167,19 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
         Invariant.ENDED_CLAIM.require(
                 !adoption.table.isPurged(digest),
                 () -> "%s served the purged %s at epoch=%d".formatted(machine, digest, content.epoch()));
+    }
+
+    /** R9: the store keeps the cutoffs of a lost ledger, and would drop or refuse every new claim below them. */
+    private void checkOpenGenerations(StorageMachine machine, NamespaceTable table) {
+        for (Namespace namespace : table.listNamespaces()) {
+            for (Digest digest : cluster.environment.contents.keySet()) {
+                Invariant.OPEN_GENERATION.require(
+                        namespace.isClosed()
+                                || table.isPurged(digest)
+                                || !machine.getStore().hasEnded(digest, namespace.getOpenClaim()),
+                        () -> "a cutoff of %s ends the open %s of %s"
+                                .formatted(machine, namespace.getOpenClaim(), digest));
+            }
+        }
     }
 }

@@ -51,7 +51,10 @@ public enum Invariant {
     OPERATION_PROGRESS,
     /** A node's synced epoch is true. */
     SYNCED_EPOCH,
-    /** R2, R3: an acknowledgment is for the claim of the open generation, and never for one that a fence has closed. */
+    /**
+     * R2, R3: an acknowledgment is for the claim of the open generation, and never for one that a fence has closed. R9: no
+     * forgotten cutoff ends an open generation.
+     */
     OPEN_GENERATION,
     /** R2: only a write adds a blob to a namespace. */
     CHECK_ONLY_RENEWS,
