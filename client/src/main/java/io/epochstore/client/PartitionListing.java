@@ -27,8 +27,8 @@ final class PartitionListing extends LookupOperation {
     /** Allows for a node that reads a large partition's log between its other requests. */
     private static final long LIST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** The most timeouts for which a listing waits at overloaded nodes. */
-    private static final int MAX_OVERLOAD_TIMEOUTS = 6;
+    /** The most timeouts for which a listing waits at working nodes. */
+    private static final int MAX_TIMEOUT_COUNT = 6;
 
     private final String namespaceName;
     private final Digest firstDigest;
@@ -40,8 +40,8 @@ final class PartitionListing extends LookupOperation {
 
     private @Nullable ReplicaAnswers answers;
 
-    /** When a node last showed that it was working, but had no capacity for the list. */
-    private long lastOverloadNanos = startNanos;
+    /** When a working node last had no capacity for the list, or a new epoch last voided the answers so far. */
+    private long lastDeferralNanos = startNanos;
 
     PartitionListing(
             OperationContext context,
@@ -78,6 +78,9 @@ final class PartitionListing extends LookupOperation {
         }
         ReplicaAnswers routedAnswers = answers;
         if (routedAnswers == null || routedAnswers.route.getEpoch() != route.getEpoch()) {
+            if (routedAnswers != null) {
+                lastDeferralNanos = context.loop.readNanos();
+            }
             routedAnswers = new ReplicaAnswers(route);
             answers = routedAnswers;
             lists.clear();
@@ -102,8 +105,7 @@ final class PartitionListing extends LookupOperation {
     /** One failed range would end a listing of thousands, so it outlasts an overload. */
     @Override
     long getDeadlineNanos() {
-        long extensionNanos =
-                Math.min(lastOverloadNanos - startNanos, (MAX_OVERLOAD_TIMEOUTS - 1) * context.timeoutNanos);
+        long extensionNanos = Math.min(lastDeferralNanos - startNanos, (MAX_TIMEOUT_COUNT - 1) * context.timeoutNanos);
         return super.getDeadlineNanos() + extensionNanos;
     }
 
@@ -142,7 +144,7 @@ final class PartitionListing extends LookupOperation {
             }
             if (failure.code() == ErrorCode.OVERLOADED
                     || (failure.code() == ErrorCode.TIMEOUT && peer.getSilenceNanos() < LIST_TIMEOUT_NANOS)) {
-                lastOverloadNanos = context.loop.readNanos();
+                lastDeferralNanos = context.loop.readNanos();
             }
             recordFailure(failure);
             awaitAnswerEpoch(failure.epoch());
