@@ -150,7 +150,7 @@ public final class Client {
                 if (!(result instanceof ExistenceResult.Checked checked)) {
                     return;
                 }
-                savedAtStart.stream()
+                omitForgotten(savedAtStart, ledgerEpoch).stream()
                         .filter(blob -> checked.missing().contains(blob.getDigest())
                                 && !checked.undecided().contains(blob.getDigest()))
                         .forEach(this::checkNotFound);
@@ -179,7 +179,7 @@ public final class Client {
                         ledgerEpoch,
                         table -> table.findByName(namespaceName) == null);
                 if (result instanceof ListResult.Page page) {
-                    checkPage(page, afterDigest, savedAtStart);
+                    checkPage(page, afterDigest, omitForgotten(savedAtStart, ledgerEpoch));
                     if (page.nextAfterDigest() != null) {
                         listPage(namespaceName, page.nextAfterDigest(), pageSize, callback);
                         return;
@@ -209,6 +209,15 @@ public final class Client {
                             || blob.mayBeNotFound(),
                     () -> "%s at epoch=%d did not list %s".formatted(endpoint.name(), client.getEpoch(), blob));
         }
+    }
+
+    /** Once a recovery has forgotten a namespace, its name may refer to a new one. */
+    private List<SavedBlob> omitForgotten(List<SavedBlob> blobs, long startEpoch) {
+        return blobs.stream()
+                .filter(blob -> streamEpochsSince(startEpoch)
+                        .mapToObj(epoch -> cluster.log.getMapAt(epoch).namespaces())
+                        .allMatch(table -> table.findById(blob.getClaim().namespaceId()) != null))
+                .toList();
     }
 
     private List<SavedBlob> listKnown(String namespaceName) {

@@ -2,12 +2,15 @@ package io.epochstore.simulator.driver;
 
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.NamespaceArguments;
 import io.epochstore.ledger.state.RetentionState;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.Environment;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates namespaces, and changes them at random: generations, retentions, quotas, sweeps, deletions and purges. */
 public final class NamespaceOperator {
@@ -20,6 +23,7 @@ public final class NamespaceOperator {
     }
 
     private static final List<String> NAMES = List.of(Namespace.DEFAULT_NAME, "x", "y");
+    private static final double RECOVERY_RUN_PROBABILITY = 0.2;
     private static final Duration CREATION_TIME = Duration.ofMillis(100);
 
     /** A change takes 2.5 s to be fenced, so even the shortest keeps a blob for over 4 s. */
@@ -31,6 +35,8 @@ public final class NamespaceOperator {
     private final Operator operator;
     private final Target target;
     private final Scope scope;
+    private final boolean recoversLedger;
+    private @Nullable LedgerState backup;
     private boolean isRunning;
 
     public NamespaceOperator(Cluster cluster, Operator operator, Target target, Scope scope) {
@@ -39,6 +45,7 @@ public final class NamespaceOperator {
         this.operator = operator;
         this.target = target;
         this.scope = scope;
+        recoversLedger = scope == Scope.DESTRUCTIVE && environment.drawChance(RECOVERY_RUN_PROBABILITY);
     }
 
     /** Returns the names that clients use, whether or not a namespace has them at present. */
@@ -66,10 +73,24 @@ public final class NamespaceOperator {
     private void scheduleChange(double maxIntervalMillis) {
         environment.scheduler.schedule(environment.drawNanos(maxIntervalMillis / 30, maxIntervalMillis), () -> {
             if (isRunning) {
+                backUpOrRecover();
                 changeNamespace(environment.pickElement(NAMES));
                 scheduleChange(maxIntervalMillis);
             }
         });
+    }
+
+    /** The operator clears {@code deletion_paused} after half of the recoveries, and repeats no lost change. */
+    private void backUpOrRecover() {
+        if (backup == null || !recoversLedger) {
+            backup = cluster.log.getState();
+        } else if (environment.drawChance(0.15)) {
+            cluster.log.recoverFromBackup(backup);
+            if (environment.drawChance(0.5)) {
+                environment.scheduler.schedule(
+                        environment.drawNanos(100, 3000), () -> operator.changeSetting(Setting.DELETION_PAUSED, "0"));
+            }
+        }
     }
 
     private void createNamespace(String name) {

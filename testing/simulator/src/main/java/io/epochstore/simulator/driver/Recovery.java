@@ -115,6 +115,9 @@ public final class Recovery {
                         NamespaceArguments.of(namespace.name()).withRetention(0).withQuota(0));
             }
         }
+        if (cluster.getMap().settings().getValue(Setting.DELETION_PAUSED) != 0) {
+            operator.changeSetting(Setting.DELETION_PAUSED, "0");
+        }
         if (cluster.getMap().settings().getValue(Setting.SCRUB_RATE) == 0) {
             operator.changeSetting(Setting.SCRUB_RATE, "8MiB");
         }
