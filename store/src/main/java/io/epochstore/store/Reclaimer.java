@@ -64,6 +64,7 @@ final class Reclaimer {
     private final FileHandles handles;
     private final BackgroundSaver checkpointSaver;
     private final ReclaimPacer pacer;
+    private final PurgeSearch purgeSearch;
     private final Deque<Removal> removals = new ArrayDeque<>();
 
     /** The files that recovery found without a claim, while it could not read all claim records. */
@@ -85,6 +86,7 @@ final class Reclaimer {
         this.handles = handles;
         this.checkpointSaver = checkpointSaver;
         pacer = new ReclaimPacer(context, checkpointSaver);
+        purgeSearch = new PurgeSearch(context);
         lastRemovalNanos = context.loop().readNanos();
         burstStartNanos = lastRemovalNanos;
         lastReviewNanos = lastRemovalNanos;
@@ -123,8 +125,13 @@ final class Reclaimer {
         }
     }
 
-    /** Has the purged blobs among all removals so far deleted before the others, and hastens the running job. */
+    /** Has the bytes of all purged blobs deleted before any other garbage, and hastens the running job. */
     void prioritizePurges() {
+        purgeSearch.restart();
+        restartPurgeScans();
+    }
+
+    private void restartPurgeScans() {
         collectGarbage();
         purgeScans.clear();
         for (Removal removal : removals) {
@@ -170,7 +177,10 @@ final class Reclaimer {
         if (active != null && needsSealing(active)) {
             commits.sealActiveSegment();
         }
-        if (!isRunning && (!removals.isEmpty() || context.segments().peekDirtySegment() != null)) {
+        if (!isRunning
+                && (!removals.isEmpty()
+                        || purgeSearch.hasStep()
+                        || context.segments().peekDirtySegment() != null)) {
             isRunning = true;
             pacer.scheduleFirstStep(this::runJob);
         }
@@ -227,9 +237,11 @@ final class Reclaimer {
     private void runJob() {
         Segment segment = context.segments().peekDirtySegment();
         boolean isUrgent = segment != null && segment.hasPurgedRecord;
-        pacer.setUrgent(isUrgent || !purgeScans.isEmpty());
+        pacer.setUrgent(isUrgent || !purgeScans.isEmpty() || purgeSearch.hasStep());
         if (!purgeScans.isEmpty()) {
             scanForPurges();
+        } else if (!isUrgent && purgeSearch.hasStep()) {
+            purgeSearch.runStep(() -> pacer.scheduleStep(0, this::runJob));
         } else if (hasDurableRemoval() && !isUrgent) {
             processRemovals();
         } else if (segment == null || (segment.liveBytes > 0 && !isUrgent && !mayCleanSegments())) {
@@ -261,7 +273,7 @@ final class Reclaimer {
     private void completeCleanup(Segment segment) {
         if (segment.hasPurgedRecord && segment.liveBytes > 0) {
             // Later removals in this segment may be what has kept it. Accounting for them marks it dirty again.
-            prioritizePurges();
+            restartPurgeScans();
         }
         if (segment.liveClaimBytes == 0) {
             runJob();
@@ -374,7 +386,11 @@ final class Reclaimer {
     }
 
     private void deleteSegment(Segment segment) {
-        deleteFiles(List.of(FileNames.formatSummary(segment.id), FileNames.formatSegment(segment.id)), () -> {
+        List<String> names = List.of(
+                FileNames.formatSummary(segment.id),
+                FileNames.formatSegment(segment.id),
+                FileNames.formatRemovedDigests(segment.id));
+        deleteFiles(names, () -> {
             context.segments().removeSegment(segment);
             handles.evictSegment(segment.id);
             context.space().recordDeallocation(segment.getAllocatedBytes());
@@ -404,6 +420,7 @@ final class Reclaimer {
 
     private boolean needsSealing(Segment active) {
         return active.hasPurgedRecord
+                || purgeSearch.isWaitingFor(active)
                 || (active.getGarbageBytes() > 0
                         && mayCleanSegments()
                         && active.getGarbageBytes() >= LOW_SPACE_COMPACTION_THRESHOLD * active.getAllocatedBytes());

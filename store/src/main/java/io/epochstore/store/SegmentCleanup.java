@@ -1,10 +1,13 @@
 package io.epochstore.store;
 
 import io.epochstore.core.Claim;
+import io.epochstore.core.Digest;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.disk.DiskFullException;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.format.RemovedDigests;
 import io.epochstore.store.format.SegmentScanner;
 import io.epochstore.store.format.SegmentSummary;
 import java.io.IOException;
@@ -53,6 +56,7 @@ final class SegmentCleanup {
     /** The live records and the purged ones, which stay in the summary so that a restart still finds that it must be compacted. */
     private final List<StoredRecord> summarizedRecords = new ArrayList<>();
 
+    private final List<Digest> removedDigests = new ArrayList<>();
     private final List<Hole> newHoles = new ArrayList<>();
 
     /** The bytes of all holes, once the new ones are punched. */
@@ -132,6 +136,8 @@ final class SegmentCleanup {
         } else if (context.isPurged(record.copy().digest())) {
             segment.hasPurgedRecord = true;
             summarizedRecords.add(record);
+        } else if (context.version().hasClaims()) {
+            removedDigests.add(record.copy().digest());
         }
     }
 
@@ -287,6 +293,13 @@ final class SegmentCleanup {
         DiskTasks.Action rewrite = () -> {
             try (DiskFile file = context.disk().openOrCreateFile(fileName)) {
                 file.sync();
+            }
+            try {
+                if (!removedDigests.isEmpty()) {
+                    RemovedDigests.appendDigests(context.disk(), segment.id, removedDigests);
+                }
+            } catch (DiskFullException e) {
+                return; // The old summary still names them.
             }
             SegmentSummary summary = new SegmentSummary(segment.id, holeBytes);
             summarizedRecords.forEach(record -> summary.addRecord(record.copy(), record.claim()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Claim;
 import io.epochstore.core.Cutoffs;
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.index.CopyState;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store's side of deletion (R5) and of a purge (R8). */
@@ -147,6 +149,34 @@ final class CutoffTest {
         fixture.runForSeconds(10);
 
         assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+        assertThat(neighbors).allMatch(fixture::isReadable);
+    }
+
+    /** The blob is too small for a hole, and too little garbage for a compaction. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void purgeRemovesTheBytesOfABlobThatHadEndedBefore(boolean isSealed, boolean isRestarted) {
+        List<TestBlob> neighbors = new ArrayList<>(storeBlobs(50, 300, OTHER));
+        fixture.writeBlob(blob, OLD);
+        neighbors.addAll(storeBlobs(isSealed ? 500 : 50, 300, OTHER));
+        fixture.raiseCutoffs(END_OLD);
+        fixture.runForSeconds(60);
+        assertThat(fixture.listFilesWithBlob(blob)).isNotEmpty();
+        List<String> segments = fixture.listFiles(".segment");
+        fixture.raiseCutoffs(StoreFixture.createPurge(Digest.compute(new byte[0]), 29));
+        fixture.runForSeconds(isSealed ? 10 : 0);
+        assertThat(fixture.listFiles(".segment"))
+                .as("after the purge of another blob")
+                .isEqualTo(segments);
+
+        fixture.raiseCutoffs(StoreFixture.createPurge(blob.digest(), 30));
+        if (isRestarted) {
+            fixture.restartAfterPowerLoss();
+        }
+        fixture.runForSeconds(10);
+
+        assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+        assertThat(fixture.listFiles(".removed")).isEmpty();
         assertThat(neighbors).allMatch(fixture::isReadable);
     }
 

@@ -222,7 +222,7 @@ final class NamespaceOperationStart {
                         .count();
         if (purgedCount > NamespaceTable.MAX_PURGED_DIGESTS) {
             return rejectState(
-                    "the cluster would have %d purged digests; the limit is %d",
+                    "the cluster would have %d purged digests; the limit is %d in its life. Sweep or delete a namespace to end many blobs",
                     purgedCount, NamespaceTable.MAX_PURGED_DIGESTS);
         }
         request.digests().forEach(draft::purgeDigest);

@@ -40,6 +40,10 @@ public final class FileNames {
         return formatSegmentId(segmentId) + ".summary";
     }
 
+    public static String formatRemovedDigests(int segmentId) {
+        return formatSegmentId(segmentId) + ".removed";
+    }
+
     public static String formatStaged(long uploadId) {
         return uploadId + STAGED_SUFFIX;
     }
