@@ -24,6 +24,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [minority-reads](minority-reads.md) | A minority finds copies by seed addresses and offered maps | **Publishing the map of a restarted member's own log**; peers in the configuration |
 | [partial-partitions](partial-partitions.md) | A client reaches a node through a relay | Substitutes on a client's report; relaying each overdue request; relayed heartbeats |
 | [claims](claims.md) | Requests carry a namespace's ID; a listing runs digest ranges concurrently | **Refusing a name by a stale map; a commit that adds claims for a read token; trusting the epoch of a peer's map**; exempting completions from quotas |
+| [purge-erasure](purge-erasure.md) | A purge passes the queue of deletions, and finds earlier removals in a file for each segment | Reading all segments; unaligned holes; dead records in the summary; Bloom filters |
 
 ## Ledger
 

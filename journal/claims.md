@@ -67,3 +67,21 @@ No fault of the product in the 3,500 seeds from 9,000,000, of which about 4 in 1
 
 Random runs find 9 of the 20 seeded defects of retention within 20 seeds. The others need `RetentionSchedule`. Without the fence of R3, a node still refuses 1 s after it has heard of a newer epoch,
 and it hears of one through any relay. That defect therefore shows only if the node is cut off from all others, and only in the second after its return.
+
+## Acceptance on real processes
+
+The campaigns `retention-scale` and `retention-bazel` gave the [figures](../docs/retention.md#measurements), and found these faults beside [those of a purge](purge-erasure.md):
+
+| Finding | Change | Gain |
+|---|---|---|
+| Renewing during a maintenance copied 1.16 and 1.21 times the absent node's share. A new client's first answers took over 200 ms, so it completed about 150 writes that sync was already copying | A check with more than 16 open digests waits for a pending answer until the request's timeout | 1.035, of which about 0.02 were heartbeats. A smaller check keeps the 200 ms, so a paused node delays it no more than before |
+| A limited token's refusal arrived at the timeout, since one node's refusal may only lag behind a new token | An operation ends once every live member has refused | No wait of 5 s |
+| One range that timed out, or that epochs restarted for 5 s, ended a listing | Its deadline extends while working nodes defer it, and the command retries a page | A listing beside three writers outlasted a stall of 2 of 3 nodes for 10 s |
+
+One recorded run had a claim that outlived two sweeps. That record lacked the misses of action results, and `sweep_after_action_miss` shows that such a miss renews the outputs that exist, for any number of sweeps.
+The record is gone, so this is a sufficient cause and not a proven one.
+
+With a recovery from an old backup in every destructive run, 2,000 seeds from 12,410,000 found no fault of the product. The checker had to accept that a forgotten namespace's name can refer to a new one during a request.
+The three defects that reopen an ended generation only stall writes, since a store refuses an ended claim, so an invariant compares the stores' cutoffs with the open generations.
+
+Bazel runs with `--batch`, which conda-forge's wrapper enforces: the server of that build does not start. Revisions of 23 MB then took 13 s each, so they have 92 MB.
