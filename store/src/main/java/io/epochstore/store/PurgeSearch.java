@@ -50,18 +50,21 @@ final class PurgeSearch {
             }
             onDone.run();
         };
+        // A segment that cannot be searched is compacted, unless that could destroy content whose claim is unread.
         context.tasks()
                 .submit(
                         context.executors().background(),
                         () -> mayHavePurgedBlob(segment.id, cutoffs),
                         completion,
-                        _ -> completion.accept(true));
+                        _ -> completion.accept(!segment.hasUnclaimedContent));
     }
 
     private boolean mayHavePurgedBlob(int segmentId, Cutoffs cutoffs) throws IOException {
         SegmentSummary summary = SegmentSummary.load(context.disk(), segmentId);
-        return summary == null
-                || IntStream.range(0, summary.getCopyCount())
+        if (summary == null) {
+            throw new IOException("segmentId=%d has no intact summary".formatted(segmentId));
+        }
+        return IntStream.range(0, summary.getCopyCount())
                         .anyMatch(index -> !summary.getCopy(index).isClaimRecord()
                                 && cutoffs.isPurged(summary.getCopy(index).digest(), summary.getClaim(index)))
                 || RemovedDigests.containsAny(
