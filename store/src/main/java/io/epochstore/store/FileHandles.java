@@ -6,6 +6,7 @@ import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded cache of the files that are open for reading. A file is closed only when no read uses it. */
@@ -113,7 +114,7 @@ final class FileHandles {
         handles.clear();
     }
 
-    private <K> void addHandle(LinkedHashMap<K, Handle> handles, K key, Handle handle, int maxCount) {
+    private <K> void addHandle(SequencedMap<K, Handle> handles, K key, Handle handle, int maxCount) {
         if (handles.putIfAbsent(key, handle) != null) {
             releaseHandle(handle);
         } else if (handles.size() > maxCount) {
