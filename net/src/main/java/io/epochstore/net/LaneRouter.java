@@ -1,6 +1,7 @@
 package io.epochstore.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -14,6 +15,9 @@ final class LaneRouter {
     private final Runnable onRouted;
     private final InputHolder holder = new InputHolder(this::handleInput);
     private final Future<?> timer;
+
+    /** A copy of the first input. TLS can pass one record in several buffers. */
+    private final ByteBuf firstBytes = Unpooled.buffer(0, Integer.BYTES + Handshake.MAX_FRAME_BYTES);
 
     private LaneRouter(Channel channel, NettyEventLoop loop, Runnable onRouted) {
         this.channel = channel;
@@ -32,11 +36,21 @@ final class LaneRouter {
     }
 
     private void handleInput(ByteBuf bytes) {
+        firstBytes.writeBytes(
+                bytes, bytes.readerIndex(), Math.min(bytes.readableBytes(), firstBytes.maxWritableBytes()));
         boolean isFirstRead = timer.cancel(false);
-        if (!isFirstRead) {
+        if (isFirstRead) {
+            channel.eventLoop().execute(this::selectThread);
+        }
+    }
+
+    /** Runs after the first round of reads. */
+    private void selectThread() {
+        if (!channel.isOpen()) {
             return;
         }
-        EventLoop thread = loop.selectSocketThread(Handshake.peekLane(bytes));
+
+        EventLoop thread = loop.selectSocketThread(Handshake.peekLane(firstBytes));
         if (thread.inEventLoop()) {
             startConnection();
         } else {
