@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The JVM's ahead-of-time caches, one for each KIND of process: client or server. Sourced by bin/epochstore after it has
+# The JVM's ahead-of-time caches, one for each KIND of process: client, server, ledger or bench. Sourced by bin/epochstore after it has
 # set root_directory, cache_directory and jar.
 
 cpu_key=
@@ -17,18 +17,18 @@ locate_cache() {
   local key
   cpu_key=${cpu_key:-$(describe_cpu | sha256sum)}
   key=$({
-    stat -L -c '%n %s %Y' "${jar:?}" "$JAVA_HOME"/lib/*/libjvm.* "${root_directory:?}/conf/$1-jvm.options"
+    stat -L -c '%n %s %Y' "${jar:?}" "$JAVA_HOME"/lib/*/libjvm.* "${root_directory:?}/conf/${1/ledger/server}-jvm.options"
     cat "$JAVA_HOME/release"
   } | sha256sum)
   cache_prefix=${cache_directory:?}/$1-${cpu_key:0:16}
   cache_file=$cache_prefix-${key:0:16}.aot
 }
 
-# Creates cache_file of KIND $1 by running the training class $2. The log stays in cache_file.d if that fails.
-create_cache() {
+# Creates the client cache, whose name is in cache_file. The log stays in cache_file.d if that fails.
+create_client_cache() {
   mkdir -p "$cache_file.d" &&
-    "$JAVA_HOME/bin/java" "@$root_directory/conf/$1-jvm.options" "-XX:AOTCacheOutput=$cache_file.d/cache" -cp "$jar" \
-      "io.epochstore.cli.training.$2" </dev/null &>"$cache_file.d/log" &&
+    "$JAVA_HOME/bin/java" "@$root_directory/conf/client-jvm.options" "-XX:AOTCacheOutput=$cache_file.d/cache" -cp "$jar" \
+      io.epochstore.cli.training.CommandTraining </dev/null &>"$cache_file.d/log" &&
     rm -f "$cache_prefix"-*.aot && mv "$cache_file.d/cache" "$cache_file" && rm -r "$cache_file.d"
 }
 
@@ -39,29 +39,50 @@ use_client_cache() {
     jvm_options+=("-XX:AOTCache=$cache_file" -Xlog:aot=off -Xlog:cds=off)
   else
     (mkdir -p "$cache_directory" && mkdir "$cache_file.d" && renice 10 "$BASHPID" &&
-      create_cache client CommandTraining) </dev/null &>/dev/null &
+      create_client_cache) </dev/null &>/dev/null &
   fi
 }
 
-# Creates the server cache unless it exists.
+# Runs the training class $1 with the output directory $2, and creates the cache of each further KIND from its recording
+# there. The training's own JVM, which generates the load, is the recording of `bench`.
+create_server_caches() {
+  local kind pid pids=() status=0 java=("$JAVA_HOME/bin/java" "@$root_directory/conf/server-jvm.options" -cp "$jar")
+  "${java[@]}" -XX:AOTMode=record "-XX:AOTConfiguration=$2/bench.recording" "io.epochstore.cli.training.$1" "$2" || return
+  for kind in "${@:3}"; do
+    "${java[@]}" -XX:AOTMode=create "-XX:AOTConfiguration=$2/$kind.recording" "-XX:AOTCache=$2/$kind.aot" &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do
+    wait "$pid" || status=1
+  done
+  ((status == 0)) || return
+  for kind in "${@:3}"; do
+    locate_cache "$kind"
+    rm -f "$cache_prefix"-*.aot && mv "$2/$kind.aot" "$cache_file" || return
+  done
+}
+
+# Creates the cache of each KIND after the training class $1, unless the last one exists.
 train_servers() {
-  locate_cache server
+  local work_directory=$cache_directory/training
+  locate_cache "${!#}"
   mkdir -p "$cache_directory"
   (
     flock 9
     [[ -f $cache_file ]] && exit
-    echo "epochstore: training the servers' ahead-of-time cache" >&2
-    create_cache server ServerTraining 9>&- || {
-      echo "epochstore: the training failed; its output is in $cache_file.d/log" >&2
-      exit 1
-    }
-  ) 9>"$cache_directory/training.lock"
+    echo "epochstore: training the servers' ahead-of-time caches" >&2
+    rm -rf "$work_directory" && mkdir "$work_directory" || exit
+    create_server_caches "$1" "$work_directory" "${@:2}" </dev/null &>"$work_directory.log" 9>&-
+    status=$?
+    rm -rf "$work_directory"
+    ((status == 0)) || echo "epochstore: the training failed; its output is in $work_directory.log" >&2
+    exit "$status"
+  ) 9>"$work_directory.lock" || return
 }
 
-# Sets server_cache_file to the server cache, or to nothing if there is none.
-find_server_cache() {
-  locate_cache server
-  server_cache_file=
-  # shellcheck disable=SC2034
-  [[ ! -f $cache_file ]] || server_cache_file=$cache_file
+# Sets the variable KIND_cache_file to the cache of KIND $1, or to nothing if there is none.
+find_cache() {
+  locate_cache "$1"
+  [[ -f $cache_file ]] || cache_file=
+  printf -v "$1_cache_file" %s "$cache_file"
 }

@@ -214,7 +214,8 @@ final class ProcessControl {
 
     private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
         List<String> jvmOptions = new ArrayList<>(readConfigLines("server-jvm.options"));
-        String cacheFile = System.getProperty("epochstore.server.cache", "");
+        String cacheFile = System.getProperty(
+                entry instanceof ProcessEntry.Node ? "epochstore.server.cache" : "epochstore.ledger.cache", "");
         if (!cacheFile.isEmpty()) {
             jvmOptions.add("-XX:AOTCache=" + cacheFile);
         }

@@ -6,6 +6,10 @@ import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
+import io.epochstore.launcher.ClusterManifest;
+import io.epochstore.launcher.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +27,17 @@ public record ClusterAccess(
         @Nullable DriverCredentials credentials,
         boolean isPartitionable,
         Consumer<Throwable> fatalErrorHandler) {
+
+    /** Returns the access to a local cluster, with its admin token. */
+    public static ClusterAccess createLocal(
+            LocalCluster cluster, boolean isPartitionable, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        ClusterManifest manifest = cluster.getManifest();
+        String caFile = manifest.caFile();
+        DriverCredentials credentials =
+                caFile == null ? null : new DriverCredentials(Path.of(caFile), manifest.adminToken());
+        return new ClusterAccess(
+                manifest.listNodeEndpoints(), cluster.getAdminClient(), credentials, isPartitionable, fatalErrorHandler);
+    }
 
     public NettyEventLoop createLoop(String threadName) {
         return new NettyEventLoop(threadName, fatalErrorHandler);

@@ -1,6 +1,5 @@
 package io.epochstore.bench.run;
 
-import io.epochstore.bench.driver.DriverCredentials;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.ClusterOptions;
 import io.epochstore.launcher.LocalCluster;
@@ -55,17 +54,7 @@ public final class TemporaryCluster implements AutoCloseable {
 
     public ClusterAccess createAccess(boolean isPartitionable, Consumer<Throwable> fatalErrorHandler)
             throws IOException {
-        LocalCluster started = getCluster();
-        ClusterManifest manifest = started.getManifest();
-        String caFile = manifest.caFile();
-        DriverCredentials credentials =
-                caFile == null ? null : new DriverCredentials(Path.of(caFile), manifest.adminToken());
-        return new ClusterAccess(
-                manifest.listNodeEndpoints(),
-                started.getAdminClient(),
-                credentials,
-                isPartitionable,
-                fatalErrorHandler);
+        return ClusterAccess.createLocal(getCluster(), isPartitionable, fatalErrorHandler);
     }
 
     /** Marks the run as successful, so that its logs are not needed. */

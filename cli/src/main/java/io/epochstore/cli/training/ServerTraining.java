@@ -1,87 +1,117 @@
 package io.epochstore.cli.training;
 
+import static io.epochstore.cli.training.TrainingCluster.STEP_TIMEOUT;
+
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminException;
-import io.epochstore.cli.Main;
-import io.epochstore.cli.server.ClassInitializer;
-import io.epochstore.common.PrivateFiles;
+import io.epochstore.bench.RunClock;
+import io.epochstore.bench.load.ClosedLoop;
+import io.epochstore.bench.run.ClusterAccess;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.OperationType;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.settings.Settings;
+import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * The training run of the servers' ahead-of-time cache. It takes a cluster under load through failures and operations. A
- * server with the cache starts sooner, and does not stall its event loop to load and link classes when it first meets one
- * of them. See {@code journal/jvm-options.md}.
+ * The training run of the servers' ahead-of-time caches. It takes a cluster under load through failures and operations, and writes
+ * the recordings of one node and one ledger member to the directory that it is given. Each is of a JVM that has run nothing else, so
+ * a server compiles only its own methods, from its own profiles. See {@code journal/cold-start.md}.
  */
 public final class ServerTraining {
-    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
-    private static final List<String> NODE_NAMES = List.of("node-1", "node-2", "node-3", "node-4", "node-5");
-    private static final int INITIAL_NODE_COUNT = 4;
+    private static final String RECORDED_NODE_NAME = "node-1";
 
-    private ServerTraining() {}
+    /** About as long as the events take, so that the load meets each of them. */
+    private static final double LOAD_SECONDS = 15;
 
-    public static void main(String[] arguments) throws IOException {
-        runTraining(true);
+    private static final double SHORT_LOAD_SCALE = 0.003;
+
+    private final RunClock clock = RunClock.createStartingIn(0);
+    private final LocalCluster cluster;
+    private final AdminClient admin;
+
+    private ServerTraining(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.admin = cluster.getAdminClient();
     }
 
-    static void runTraining(boolean hasLoadAndFailures) throws IOException {
-        ClassInitializer.initializeNodeClasses();
-        Path directory = Files.createTempDirectory("epochstore-training-");
-        try (var cluster = new TrainingCluster(directory);
-                AdminClient admin = cluster.startLedger(Settings.DEFAULTS.withValue("down_timeout", "1s"))) {
-            List<Endpoint> seeds = new ArrayList<>();
-            for (String name : NODE_NAMES) {
-                seeds.add(cluster.startNode(name));
-            }
-            admin.waitUntil(
-                    "the nodes to register",
-                    STEP_TIMEOUT,
-                    () -> admin.listNodes().size() == NODE_NAMES.size());
-            admin.runOperation(OperationType.ADD, NODE_NAMES.subList(0, INITIAL_NODE_COUNT), STEP_TIMEOUT);
-            try (var _ = new GatewayLoad(cluster.getHttpUrl("node-1"))) {
-                if (hasLoadAndFailures) {
-                    try (var _ = new SustainedLoad(seeds, admin)) {
-                        runEvents(cluster, admin);
-                    }
-                } else {
-                    runOperation(admin, OperationType.ADD, "node-5");
-                }
-            }
-        } finally {
-            PrivateFiles.deleteTree(directory);
+    public static void main(String[] arguments) {
+        runAndExit(Path.of(arguments[0]), true);
+    }
+
+    /** Exits explicitly, since a failure leaves the load's threads running. */
+    static void runAndExit(Path outputDirectory, boolean hasLoadAndFailures) {
+        int exitCode = 0;
+        try (var processes = new TrainingCluster();
+                LocalCluster cluster = processes.startCluster()) {
+            new ServerTraining(cluster).recordServers(processes, outputDirectory, hasLoadAndFailures);
+        } catch (IOException | RuntimeException e) {
+            e.printStackTrace(System.err);
+            exitCode = 1;
         }
-        Main.createCommandLine("ledger").execute("ledger", "--help");
-        Main.main(new String[] {"server", "--help"});
+        System.exit(exitCode);
     }
 
-    private static void runEvents(TrainingCluster cluster, AdminClient admin) throws IOException {
-        runOperation(admin, OperationType.MAINTENANCE, "node-2");
-        cluster.stopNode("node-2");
-        cluster.restartMember(Objects.requireNonNull(admin.getLedgerStatus().leader(), "the ledger has no leader"));
-        cluster.startNode("node-2");
-        runOperation(admin, OperationType.RESUME, "node-2");
-        runOperation(admin, OperationType.ADD, "node-5");
-        runOperation(admin, OperationType.DRAIN, "node-3");
-        runOperation(admin, OperationType.RETIRE, "node-3");
-        cluster.stopNode("node-4");
+    private void recordServers(TrainingCluster processes, Path outputDirectory, boolean hasLoadAndFailures)
+            throws IOException {
+        ClusterAccess access = ClusterAccess.createLocal(cluster, false, ServerTraining::haltAfterError);
+        List<TrainingLoad> loads = TrainingLoad.SHAPES.stream()
+                .map(shape -> new TrainingLoad(access, shape, hasLoadAndFailures ? 1 : SHORT_LOAD_SCALE))
+                .toList();
+
+        // The member that is kept is a follower at first, and the leader after the failover.
+        String firstLeader = cluster.waitForLeader();
+        List<String> followers = new ArrayList<>(TrainingCluster.MEMBER_NAMES);
+        followers.remove(firstLeader);
+        logStep("restarting the recorded servers");
+        processes.restartRecording(
+                cluster,
+                Stream.concat(followers.stream(), Stream.of(RECORDED_NODE_NAME)).toList());
+        cluster.startAll();
+
+        List<CompletableFuture<?>> completions = new ArrayList<>();
+        loads.forEach(load -> completions.add(load.startLoad(hasLoadAndFailures ? LOAD_SECONDS : 1)));
+        logStep("killing the first leader");
+        cluster.killProcess(firstLeader);
+        String recordedMember = cluster.waitForLeader();
+        cluster.startProcesses(List.of(firstLeader));
+        if (hasLoadAndFailures) {
+            runEvents();
+        } else {
+            runOperation(OperationType.DRAIN, "node-3");
+        }
+        logStep("waiting for the load");
+        ClosedLoop.waitForAll(completions);
+        loads.forEach(TrainingLoad::close);
+
+        logStep("saving the recordings");
+        processes.saveRecording(cluster, RECORDED_NODE_NAME, outputDirectory.resolve("server.recording"));
+        processes.saveRecording(cluster, recordedMember, outputDirectory.resolve("ledger.recording"));
+        logStep("deleting the cluster");
+    }
+
+    private void runEvents() {
+        runOperation(OperationType.MAINTENANCE, "node-2");
+        cluster.restartProcesses("node-2");
+        runOperation(OperationType.RESUME, "node-2");
+        runOperation(OperationType.ADD, cluster.spawnNodes(1).getFirst());
+        runOperation(OperationType.DRAIN, "node-3");
+        runOperation(OperationType.RETIRE, "node-3");
+        cluster.killProcess("node-4");
         admin.waitUntil(
                 "node-4 to be DOWN",
                 STEP_TIMEOUT,
                 () -> admin.findNode("node-4").orElseThrow().health() == NodeHealth.DOWN);
-        runOperation(admin, OperationType.RETIRE, "node-4");
+        runOperation(OperationType.RETIRE, "node-4");
     }
 
     /** Repeats a request that fails during an election, or is refused because a busy node has missed the probe. */
-    private static void runOperation(AdminClient admin, OperationType type, String nodeName) {
+    private void runOperation(OperationType type, String nodeName) {
+        logStep(type + " of " + nodeName);
         admin.waitUntil(type + " of " + nodeName, STEP_TIMEOUT, () -> {
             try {
                 admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
@@ -93,5 +123,14 @@ public final class ServerTraining {
                 throw e;
             }
         });
+    }
+
+    private void logStep(String description) {
+        System.err.printf("[%5.1f s] %s%n", RunClock.toSeconds(clock.readNanos()), description);
+    }
+
+    private static void haltAfterError(Throwable error) {
+        error.printStackTrace(System.err);
+        Runtime.getRuntime().halt(1);
     }
 }

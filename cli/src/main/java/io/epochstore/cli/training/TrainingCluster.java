@@ -1,106 +1,111 @@
 package io.epochstore.cli.training;
 
-import io.epochstore.admin.client.AdminClient;
-import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.core.settings.Settings;
-import io.epochstore.launcher.PortAllocator;
-import io.epochstore.ledger.process.LedgerConfig;
-import io.epochstore.ledger.process.LedgerProcess;
-import io.epochstore.ledger.raft.rpc.MemberAddress;
-import io.epochstore.net.security.Role;
-import io.epochstore.node.process.NodeProcess;
-import io.epochstore.node.process.NodeProcessConfig;
+import io.epochstore.common.Polling;
+import io.epochstore.common.PrivateFiles;
+import io.epochstore.launcher.ClusterManifest;
+import io.epochstore.launcher.ClusterOptions;
+import io.epochstore.launcher.LocalCluster;
 import java.io.IOException;
-import java.net.URI;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A whole cluster inside this JVM, on loopback ports, so that one training run sees the code of every server. */
+/**
+ * A local cluster with TLS, some of whose JVMs record what they load and compile. A second process kills it and deletes its data
+ * once this one has ended, also by SIGKILL.
+ */
 final class TrainingCluster implements AutoCloseable {
-    private static final String HOST = "127.0.0.1";
-    private static final int MEMBER_COUNT = 3;
+    static final List<String> NODE_NAMES = List.of("node-1", "node-2", "node-3", "node-4", "node-5");
+    static final List<String> MEMBER_NAMES = List.of("ledger-1", "ledger-2", "ledger-3");
+    static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
+
     private static final int PARTITION_COUNT = 256;
+    private static final String HEAP_SIZE = "384m";
+    private static final String UNRECORDED_OPTIONS = "-XX:TieredStopAtLevel=1";
+
+    /** Only a method whose compilation has finished gets into the cache, hence more compiler threads than a server has. */
+    private static final String RECORDING_OPTIONS = "-XX:AOTMode=record -XX:CICompilerCount=4";
 
     private final Path directory;
-    private final UUID clusterId = UUID.randomUUID();
-    private final String adminToken = UUID.randomUUID().toString();
-    private final PortAllocator ports = new PortAllocator(0);
-    private final List<MemberAddress> addresses;
-    private final Map<String, LedgerProcess> members = new HashMap<>();
-    private final Map<String, NodeProcess> nodes = new HashMap<>();
+    private final Process cleaner;
 
-    TrainingCluster(Path directory) {
-        this.directory = directory;
-        addresses = IntStream.rangeClosed(1, MEMBER_COUNT)
-                .mapToObj(number -> {
-                    List<Integer> free = ports.allocatePorts(3);
-                    return new MemberAddress("ledger-" + number, HOST, free.get(0), free.get(1), free.get(2));
-                })
-                .toList();
+    TrainingCluster() throws IOException {
+        directory = Files.createTempDirectory("epochstore-training-");
+        cleaner = new ProcessBuilder(
+                        "setsid",
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx64m",
+                        "-XX:+UseSerialGC",
+                        UNRECORDED_OPTIONS,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        TrainingCluster.class.getName(),
+                        directory.toString())
+                .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
     }
 
-    /** Creates and starts the ledger, and returns a client of its admin API. */
-    AdminClient startLedger(Settings settings) throws IOException {
-        for (MemberAddress address : addresses) {
-            LedgerProcess.formatDirectory(createConfig(address), PARTITION_COUNT, settings);
-            members.put(address.name(), LedgerProcess.start(createConfig(address)));
-        }
-        List<URI> urls = addresses.stream()
-                .map(address -> URI.create(address.formatAdminUrl(false)))
-                .toList();
-        return new AdminClient(urls, adminToken, null);
-    }
-
-    void restartMember(String name) throws IOException {
-        Objects.requireNonNull(members.remove(name)).close();
-        for (MemberAddress address : addresses) {
-            if (address.name().equals(name)) {
-                members.put(name, LedgerProcess.start(createConfig(address)));
-            }
+    /** The cleaning process. It waits for the end of its input, and then destroys the cluster in the directory that it is given. */
+    public static void main(String[] arguments) throws IOException {
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Path directory = Path.of(arguments[0]);
+        if (Files.exists(directory.resolve(ClusterManifest.FILE_NAME))) {
+            LocalCluster.openCluster(directory).destroyCluster();
+        } else {
+            PrivateFiles.deleteTree(directory);
         }
     }
 
-    /** Starts a node in a rack of its own, and returns its endpoint. */
-    Endpoint startNode(String name) throws IOException {
-        List<Endpoint> seeds =
-                addresses.stream().map(MemberAddress::getRpcEndpoint).toList();
-        Path dataDirectory = directory.resolve(name);
-        var config = new NodeProcessConfig(
-                clusterId, name, name, name, dataDirectory, seeds, HOST, HOST, 0, 0, 0, 1, null, false);
-        NodeProcess node = NodeProcess.start(config, nodes.size() + 1);
-        nodes.put(name, node);
-        return node.getProfile().endpoint();
+    /** Starts all processes without recording, and adds all nodes but the last. */
+    LocalCluster startCluster() {
+        Stream.concat(NODE_NAMES.stream(), MEMBER_NAMES.stream())
+                .forEach(name -> writeOptions(name, UNRECORDED_OPTIONS));
+        return LocalCluster.startCluster(
+                directory,
+                new ClusterOptions()
+                        .setNodeCount(NODE_NAMES.size() - 1)
+                        .setRackCount(NODE_NAMES.size())
+                        .setLedgerCount(MEMBER_NAMES.size())
+                        .setPartitionCount(PARTITION_COUNT)
+                        .putSetting("down_timeout", "2s")
+                        .setTlsEnabled(true)
+                        .setAttached(true)
+                        .setHeapSize(HEAP_SIZE)
+                        .addJvmOption("@" + directory.resolve("{name}.options")));
     }
 
-    String getHttpUrl(String name) {
-        return Objects.requireNonNull(nodes.get(name)).getProfile().httpUrl();
+    /** Kills the named processes and starts them with recording, which so includes the recovery of a data directory. */
+    void restartRecording(LocalCluster cluster, List<String> names) {
+        for (String name : names) {
+            cluster.killProcess(name);
+            writeOptions(name, "%s \"-XX:AOTConfiguration=%s\"".formatted(RECORDING_OPTIONS, getRecordingFile(name)));
+        }
+        cluster.startProcesses(names);
     }
 
-    void stopNode(String name) {
-        Objects.requireNonNull(nodes.remove(name)).close();
+    /** Stops a recording process, which writes its recording as it exits, and moves that to {@code outputFile}. */
+    void saveRecording(LocalCluster cluster, String name, Path outputFile) throws IOException {
+        cluster.findProcess(name).ifPresent(ProcessHandle::destroy);
+        Polling.waitUntil(
+                name + " to exit", STEP_TIMEOUT, () -> cluster.findProcess(name).isEmpty());
+        Files.move(getRecordingFile(name), outputFile);
     }
 
     @Override
-    public void close() {
-        nodes.values().parallelStream().forEach(NodeProcess::close);
-        members.values().parallelStream().forEach(LedgerProcess::close);
-        ports.close();
+    public void close() throws IOException {
+        cleaner.getOutputStream().close();
+        cleaner.onExit().join();
     }
 
-    private LedgerConfig createConfig(MemberAddress address) {
-        return new LedgerConfig(
-                clusterId,
-                address,
-                HOST,
-                directory.resolve(address.name()),
-                addresses,
-                null,
-                Map.of(Role.ADMIN, adminToken),
-                false);
+    private Path getRecordingFile(String name) {
+        return directory.resolve(name + ".recording");
+    }
+
+    private void writeOptions(String name, String options) {
+        PrivateFiles.replaceFile(directory.resolve(name + ".options"), options + "\n");
     }
 }

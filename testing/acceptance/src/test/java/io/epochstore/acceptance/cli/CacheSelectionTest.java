@@ -34,7 +34,7 @@ class CacheSelectionTest {
         writeFile("jdk/lib/server/libjvm.so", "first");
         Path java = writeFile("jdk/bin/java", """
                 #!/bin/sh
-                for argument; do case $argument in -XX:AOTCacheOutput=*) touch "${argument#*=}" ;; esac; done
+                for argument; do case $argument in -XX:AOTCache=*) touch "${argument#*=}" ;; esac; done
                 echo "$@"
                 """);
         Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
