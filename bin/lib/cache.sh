@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The JVM's ahead-of-time caches, one for each KIND of process: client, server, ledger or bench. Sourced by bin/epochstore after it has
+# The JVM's ahead-of-time caches, one for each KIND of process: client, server or ledger. Sourced by bin/epochstore after it has
 # set root_directory, cache_directory and jar.
 
 cpu_key=
@@ -43,12 +43,11 @@ use_client_cache() {
   fi
 }
 
-# Runs the training class $1 with the output directory $2, and creates the cache of each further KIND from its recording
-# there. The training's own JVM, which generates the load, is the recording of `bench`.
+# Runs the training class $1 with the output directory $2, and creates the servers' caches from the recordings there.
 create_server_caches() {
   local kind pid pids=() status=0 java=("$JAVA_HOME/bin/java" "@$root_directory/conf/server-jvm.options" -cp "$jar")
-  "${java[@]}" -XX:AOTMode=record "-XX:AOTConfiguration=$2/bench.recording" "io.epochstore.cli.training.$1" "$2" || return
-  for kind in "${@:3}"; do
+  "${java[@]}" -XX:TieredStopAtLevel=1 "io.epochstore.cli.training.$1" "$2" || return
+  for kind in ledger server; do
     "${java[@]}" -XX:AOTMode=create "-XX:AOTConfiguration=$2/$kind.recording" "-XX:AOTCache=$2/$kind.aot" &
     pids+=($!)
   done
@@ -56,23 +55,23 @@ create_server_caches() {
     wait "$pid" || status=1
   done
   ((status == 0)) || return
-  for kind in "${@:3}"; do
+  for kind in ledger server; do
     locate_cache "$kind"
     rm -f "$cache_prefix"-*.aot && mv "$2/$kind.aot" "$cache_file" || return
   done
 }
 
-# Creates the cache of each KIND after the training class $1, unless the last one exists.
+# Creates the servers' caches with the training class $1, unless they exist.
 train_servers() {
   local work_directory=$cache_directory/training
-  locate_cache "${!#}"
+  locate_cache server
   mkdir -p "$cache_directory"
   (
     flock 9
     [[ -f $cache_file ]] && exit
     echo "epochstore: training the servers' ahead-of-time caches" >&2
     rm -rf "$work_directory" && mkdir "$work_directory" || exit
-    create_server_caches "$1" "$work_directory" "${@:2}" </dev/null &>"$work_directory.log" 9>&-
+    create_server_caches "$1" "$work_directory" </dev/null &>"$work_directory.log" 9>&-
     status=$?
     rm -rf "$work_directory"
     ((status == 0)) || echo "epochstore: the training failed; its output is in $work_directory.log" >&2

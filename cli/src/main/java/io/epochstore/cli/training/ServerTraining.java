@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -25,12 +26,10 @@ import java.util.stream.Stream;
 public final class ServerTraining {
     private static final String RECORDED_NODE_NAME = "node-1";
 
-    /** About as long as the events take, so that the load meets each of them. */
-    private static final double LOAD_SECONDS = 15;
-
-    private static final double SHORT_LOAD_SCALE = 0.003;
+    private static final double SHORT_LOAD_SCALE = 0.05;
 
     private final RunClock clock = RunClock.createStartingIn(0);
+    private final List<TrainingLoad> loads = new ArrayList<>();
     private final LocalCluster cluster;
     private final AdminClient admin;
 
@@ -59,9 +58,9 @@ public final class ServerTraining {
     private void recordServers(TrainingCluster processes, Path outputDirectory, boolean hasLoadAndFailures)
             throws IOException {
         ClusterAccess access = ClusterAccess.createLocal(cluster, false, ServerTraining::haltAfterError);
-        List<TrainingLoad> loads = TrainingLoad.SHAPES.stream()
-                .map(shape -> new TrainingLoad(access, shape, hasLoadAndFailures ? 1 : SHORT_LOAD_SCALE))
-                .toList();
+        for (TrainingLoad.Shape shape : TrainingLoad.SHAPES) {
+            loads.add(new TrainingLoad(access, shape, hasLoadAndFailures ? 1 : SHORT_LOAD_SCALE));
+        }
 
         // The member that is kept is a follower at first, and the leader after the failover.
         String firstLeader = cluster.waitForLeader();
@@ -73,35 +72,32 @@ public final class ServerTraining {
                 Stream.concat(followers.stream(), Stream.of(RECORDED_NODE_NAME)).toList());
         cluster.startAll();
 
-        List<CompletableFuture<?>> completions = new ArrayList<>();
-        loads.forEach(load -> completions.add(load.startLoad(hasLoadAndFailures ? LOAD_SECONDS : 1)));
-        logStep("killing the first leader");
-        cluster.killProcess(firstLeader);
+        runUnderLoad("failover", () -> cluster.killProcess(firstLeader));
         String recordedMember = cluster.waitForLeader();
-        cluster.startProcesses(List.of(firstLeader));
+        runUnderLoad("restart of " + firstLeader, () -> cluster.startProcesses(List.of(firstLeader)));
         if (hasLoadAndFailures) {
             runEvents();
         } else {
             runOperation(OperationType.DRAIN, "node-3");
         }
-        logStep("waiting for the load");
-        ClosedLoop.waitForAll(completions);
         loads.forEach(TrainingLoad::close);
 
         logStep("saving the recordings");
-        processes.saveRecording(cluster, RECORDED_NODE_NAME, outputDirectory.resolve("server.recording"));
-        processes.saveRecording(cluster, recordedMember, outputDirectory.resolve("ledger.recording"));
-        logStep("deleting the cluster");
+        processes.saveRecordings(
+                cluster,
+                Map.of(
+                        RECORDED_NODE_NAME, outputDirectory.resolve("server.recording"),
+                        recordedMember, outputDirectory.resolve("ledger.recording")));
     }
 
     private void runEvents() {
         runOperation(OperationType.MAINTENANCE, "node-2");
-        cluster.restartProcesses("node-2");
+        runUnderLoad("restart of node-2", () -> cluster.restartProcesses("node-2"));
         runOperation(OperationType.RESUME, "node-2");
         runOperation(OperationType.ADD, cluster.spawnNodes(1).getFirst());
         runOperation(OperationType.DRAIN, "node-3");
         runOperation(OperationType.RETIRE, "node-3");
-        cluster.killProcess("node-4");
+        runUnderLoad("crash of node-4", () -> cluster.killProcess("node-4"));
         admin.waitUntil(
                 "node-4 to be DOWN",
                 STEP_TIMEOUT,
@@ -111,8 +107,8 @@ public final class ServerTraining {
 
     /** Repeats a request that fails during an election, or is refused because a busy node has missed the probe. */
     private void runOperation(OperationType type, String nodeName) {
-        logStep(type + " of " + nodeName);
-        admin.waitUntil(type + " of " + nodeName, STEP_TIMEOUT, () -> {
+        String description = type + " of " + nodeName;
+        runUnderLoad(description, () -> admin.waitUntil(description, STEP_TIMEOUT, () -> {
             try {
                 admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
                 return true;
@@ -122,7 +118,16 @@ public final class ServerTraining {
                 }
                 throw e;
             }
-        });
+        }));
+    }
+
+    /** Runs {@code step} beside one round of the load. On busy CPUs the round ends first, so it cannot starve the step. */
+    private void runUnderLoad(String description, Runnable step) {
+        logStep(description);
+        List<CompletableFuture<?>> rounds = new ArrayList<>();
+        loads.forEach(load -> rounds.add(load.startRound()));
+        step.run();
+        ClosedLoop.waitForAll(rounds);
     }
 
     private void logStep(String description) {

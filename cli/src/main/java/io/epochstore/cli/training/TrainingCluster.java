@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,8 +28,38 @@ final class TrainingCluster implements AutoCloseable {
     private static final String HEAP_SIZE = "384m";
     private static final String UNRECORDED_OPTIONS = "-XX:TieredStopAtLevel=1";
 
-    /** Only a method whose compilation has finished gets into the cache, hence more compiler threads than a server has. */
-    private static final String RECORDING_OPTIONS = "-XX:AOTMode=record -XX:CICompilerCount=4";
+    /** A server compiles every method that its recording has compiled. These are hot only while a process starts. */
+    private static final List<String> START_ONLY_CLASSES = List.of(
+            "java.lang.classfile.*",
+            "java.lang.constant.*",
+            "java.lang.invoke.InvokerBytecodeGenerator*",
+            "java.lang.invoke.Class*",
+            "java.lang.invoke.LambdaForm",
+            "java.lang.invoke.LambdaForm$Name*",
+            "java.lang.invoke.LambdaFormBuffer",
+            "java.lang.invoke.LambdaFormEditor*",
+            "java.lang.invoke.MemberName*",
+            "java.lang.invoke.MethodHandleNatives",
+            "java.lang.invoke.MethodHandles*",
+            "java.lang.reflect.*",
+            "java.util.jar.*",
+            "java.util.zip.Inflater*",
+            "java.util.zip.Zip*",
+            "jdk.internal.classfile.*",
+            "jdk.internal.constant.*",
+            "jdk.internal.foreign.abi.*",
+            "jdk.internal.jimage.*",
+            "jdk.internal.loader.*",
+            "jdk.jfr.*",
+            "picocli.*",
+            "sun.invoke.*",
+            "sun.reflect.*",
+            "sun.util.locale.*");
+
+    private static final String RECORDING_OPTIONS = "-XX:AOTMode=record -XX:CompileCommand=quiet "
+            + START_ONLY_CLASSES.stream()
+                    .map("-XX:CompileCommand=exclude,%s::*"::formatted)
+                    .collect(Collectors.joining(" "));
 
     private final Path directory;
     private final Process cleaner;
@@ -87,12 +119,16 @@ final class TrainingCluster implements AutoCloseable {
         cluster.startProcesses(names);
     }
 
-    /** Stops a recording process, which writes its recording as it exits, and moves that to {@code outputFile}. */
-    void saveRecording(LocalCluster cluster, String name, Path outputFile) throws IOException {
-        cluster.findProcess(name).ifPresent(ProcessHandle::destroy);
-        Polling.waitUntil(
-                name + " to exit", STEP_TIMEOUT, () -> cluster.findProcess(name).isEmpty());
-        Files.move(getRecordingFile(name), outputFile);
+    /** Stops the named recording processes, which write their recordings as they exit, and moves each to its output file. */
+    void saveRecordings(LocalCluster cluster, Map<String, Path> outputFilesByName) throws IOException {
+        outputFilesByName.keySet().forEach(name -> cluster.findProcess(name).ifPresent(ProcessHandle::destroy));
+        cluster.listRunningNames().stream()
+                .filter(name -> !outputFilesByName.containsKey(name))
+                .forEach(cluster::killProcess);
+        Polling.waitUntil("the recording servers to exit", STEP_TIMEOUT, () -> cluster.listRunningNames().isEmpty());
+        for (Map.Entry<String, Path> output : outputFilesByName.entrySet()) {
+            Files.move(getRecordingFile(output.getKey()), output.getValue());
+        }
     }
 
     @Override

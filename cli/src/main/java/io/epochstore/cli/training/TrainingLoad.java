@@ -21,14 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A fixed number of operations of one kind, spread over the training. Few are in progress at a time, so a slow machine takes longer
+ * Rounds of a fixed number of operations of one kind. Few are in progress at a time, so a slow machine takes longer
  * for the same work and the same bytes. Failures are part of the training, and are ignored.
  */
 final class TrainingLoad implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** This share of the operations may be in progress, so that a node that does not answer does not stop the load at once. */
-    private static final int CONCURRENCY_DIVISOR = 100;
+    /** This share of a round may be in progress, so that a node that does not answer does not stop the load at once. */
+    private static final int CONCURRENCY_DIVISOR = 20;
 
     private static final String SMALL_SIZES = """
             [{"weight": 0.99, "min_bytes": 0, "max_bytes": 8192}, {"weight": 0.01, "min_bytes": 8192, "max_bytes": 65536}]""";
@@ -41,19 +41,19 @@ final class TrainingLoad implements AutoCloseable {
                          "read_after_write_fraction": 0.05, "recent_fraction": 0.25, "hot_blobs": 2,
                          "hot_fraction": 0.05, "zipf_exponent": 0.8}]}""";
 
-    /** Together they write about 200 MB, of which the cluster keeps up to four copies. */
+    /** With {@link ServerTraining}'s rounds they write about 150 MB, of which the cluster keeps up to four copies. */
     static final List<Shape> SHAPES = List.of(
-            new Shape(Protocol.NATIVE, false, 1, 300_000),
-            new Shape(Protocol.NATIVE, false, 250, 10_000),
-            new Shape(Protocol.NATIVE, true, 1, 1_500),
-            new Shape(Protocol.FORWARDING, false, 1, 5_000),
-            new Shape(Protocol.HTTP, false, 100, 30_000),
-            new Shape(Protocol.HTTP, true, 1, 1_000),
-            new Shape(Protocol.GRPC, false, 1, 5_000),
-            new Shape(Protocol.GRPC_STREAM, false, 1, 4_000),
-            new Shape(Protocol.GRPC_STREAM, true, 1, 300));
+            new Shape(Protocol.NATIVE, false, 1, 16_000),
+            new Shape(Protocol.NATIVE, false, 200, 400),
+            new Shape(Protocol.NATIVE, true, 1, 120),
+            new Shape(Protocol.FORWARDING, false, 1, 300),
+            new Shape(Protocol.HTTP, false, 30, 1_200),
+            new Shape(Protocol.HTTP, true, 1, 80),
+            new Shape(Protocol.GRPC, false, 1, 200),
+            new Shape(Protocol.GRPC_STREAM, false, 1, 150),
+            new Shape(Protocol.GRPC_STREAM, true, 1, 20));
 
-    /** {@code clientCount} clients, each with its own TLS handshakes, share {@code operationCount} operations. */
+    /** {@code clientCount} clients, each with its own TLS handshakes, share the {@code operationCount} operations of a round. */
     record Shape(Protocol protocol, boolean hasLargeBlobs, int clientCount, int operationCount) {}
 
     private final Generator generator;
@@ -61,23 +61,20 @@ final class TrainingLoad implements AutoCloseable {
     private final OperationRunner runner;
     private final Phase phase;
     private final RunClock clock = RunClock.createStartingIn(0);
-    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final int operationCount;
     private final int maxRunningCount;
-    private long startNanos;
-    private long durationNanos;
     private int startedCount;
     private int runningCount;
 
-    /** Connects, and writes the first blobs. The load has {@code scale} times the operations of {@code shape}. */
+    /** Connects, and writes the first blobs. A round has {@code scale} times the operations of {@code shape}. */
     TrainingLoad(ClusterAccess access, Shape shape, double scale) {
         operationCount = (int) Math.ceil(scale * shape.operationCount());
-        maxRunningCount = Math.clamp(operationCount / CONCURRENCY_DIVISOR, 8, 1024);
+        maxRunningCount = Math.max(4, operationCount / CONCURRENCY_DIVISOR);
         double putFraction = shape.hasLargeBlobs() ? 0.25 : 0.13;
         Workload workload = WorkloadParser.parseJson(String.format(
                         Locale.ROOT,
                         WORKLOAD,
-                        Math.max(5, operationCount / 200),
+                        Math.max(5, operationCount / 20),
                         shape.hasLargeBlobs() ? LARGE_SIZES : SMALL_SIZES,
                         putFraction,
                         0.98 - putFraction)
@@ -90,11 +87,13 @@ final class TrainingLoad implements AutoCloseable {
         runner = new OperationRunner(context, 0, clock, new LoadRecorder(0, 1, new ProblemLog()));
     }
 
-    /** Spreads the operations over at least {@code seconds}, and returns a future that completes once all have ended. */
-    CompletableFuture<?> startLoad(double seconds) {
-        startNanos = clock.readNanos();
-        durationNanos = RunClock.toNanos(seconds);
-        loop.execute(this::runTick);
+    /** Spreads a round's operations over at least a second, and returns a future that completes once all have ended. */
+    CompletableFuture<?> startRound() {
+        var completion = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            startedCount = 0;
+            runTick(clock.readNanos(), completion);
+        });
         return completion;
     }
 
@@ -103,9 +102,9 @@ final class TrainingLoad implements AutoCloseable {
         generator.close();
     }
 
-    private void runTick() {
+    private void runTick(long startNanos, CompletableFuture<Boolean> completion) {
         long nowNanos = clock.readNanos();
-        long dueCount = Math.min(operationCount * (nowNanos - startNanos) / durationNanos, operationCount);
+        long dueCount = Math.min(operationCount * (nowNanos - startNanos) / RunClock.NANOS_PER_SECOND, operationCount);
         while (startedCount < dueCount && runningCount < maxRunningCount) {
             startedCount++;
             runningCount++;
@@ -114,7 +113,7 @@ final class TrainingLoad implements AutoCloseable {
         if (startedCount == operationCount && runningCount == 0) {
             completion.complete(true);
         } else {
-            loop.schedule(TICK_NANOS, this::runTick);
+            loop.schedule(TICK_NANOS, () -> runTick(startNanos, completion));
         }
     }
 }
