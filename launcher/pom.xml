@@ -52,6 +52,7 @@
         <directory>../conf</directory>
         <targetPath>io/epochstore/launcher</targetPath>
         <includes>
+          <include>ledger-jvm.options</include>
           <include>server-jvm.options</include>
           <include>server.env</include>
         </includes>

@@ -110,6 +110,7 @@ class StressCluster(Cluster):
         workload.update(overrides)
         (self.root / f"{name}.json").write_text(json.dumps(workload))
         start_time = int(time.time()) + lead_s
+        ca_file = self.read_manifest().get("ca_file")
         process = subprocess.Popen(
             [
                 "taskset",
@@ -125,6 +126,7 @@ class StressCluster(Cluster):
                 ",".join(member["admin_url"] for member in self.list_members()),
                 "--token-file",
                 self.directory / "credentials/admin.token",
+                *(["--ca-file", ca_file] if ca_file else []),
                 "--start-time",
                 str(start_time),
                 "--instances",

@@ -214,6 +214,9 @@ final class ProcessControl {
 
     private static List<String> listJvmOptions(ProcessEntry entry, ProcessOptions options) {
         List<String> jvmOptions = new ArrayList<>(readConfigLines("server-jvm.options"));
+        if (entry instanceof ProcessEntry.Ledger) {
+            jvmOptions.addAll(readConfigLines("ledger-jvm.options"));
+        }
         String cacheFile = System.getProperty(
                 entry instanceof ProcessEntry.Node ? "epochstore.server.cache" : "epochstore.ledger.cache", "");
         if (!cacheFile.isEmpty()) {

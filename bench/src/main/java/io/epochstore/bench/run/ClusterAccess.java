@@ -4,13 +4,13 @@ import io.epochstore.admin.client.AdminClient;
 import io.epochstore.bench.driver.DriverCredentials;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
-import io.epochstore.net.NettyEventLoop;
-import io.epochstore.net.NettyTransport;
 import io.epochstore.launcher.ClusterManifest;
 import io.epochstore.launcher.LocalCluster;
+import io.epochstore.net.NettyEventLoop;
+import io.epochstore.net.NettyTransport;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,11 @@ public record ClusterAccess(
         DriverCredentials credentials =
                 caFile == null ? null : new DriverCredentials(Path.of(caFile), manifest.adminToken());
         return new ClusterAccess(
-                manifest.listNodeEndpoints(), cluster.getAdminClient(), credentials, isPartitionable, fatalErrorHandler);
+                manifest.listNodeEndpoints(),
+                cluster.getAdminClient(),
+                credentials,
+                isPartitionable,
+                fatalErrorHandler);
     }
 
     public NettyEventLoop createLoop(String threadName) {

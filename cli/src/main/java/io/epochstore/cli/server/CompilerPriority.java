@@ -11,25 +11,42 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of the JVM's optimizing compiler once it has compiled the hot paths. From then on it would only delay
- * requests, since the first failure or drain makes every process recompile at once. A low priority from the start keeps a
- * process slow if it restarts under load on busy CPUs. See {@code journal/jvm-options.md}.
+ * Makes the priority of the JVM's optimizing compiler follow its queue. Once the hot paths are compiled it would only delay requests,
+ * since the first failure or drain makes every process recompile at once. But while it has a lasting backlog, a low priority keeps
+ * a process on busy CPUs slow, and so its CPUs busy. See {@code journal/cold-start.md}.
  */
 final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
     private static final String THREAD_NAME_PREFIX = "C2 Compiler";
-    private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(4);
-    private static final int NICE_VALUE = 10;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    private static final int LOW_NICE_VALUE = 10;
     private static final int PRIO_PROCESS = 0;
 
-    private CompilerPriority() {}
+    /** An empty queue before this much work only shows that the load has not come yet. */
+    private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(2);
 
-    static void scheduleLowering() {
+    // The thread runs or waits for a CPU exactly while its queue has a method.
+    private static final double IDLE_SHARE = 0.5;
+    private static final double BACKLOG_SHARE = 0.8;
+    private static final int BACKLOG_SAMPLE_COUNT = 3;
+
+    /** What the kernel has counted for the thread at {@code timeNanos}. */
+    record Sample(long timeNanos, long runNanos, long waitNanos) {}
+
+    private Sample lastSample;
+    private int backlogSampleCount;
+    private boolean isLow;
+
+    CompilerPriority(Sample firstSample) {
+        lastSample = firstSample;
+    }
+
+    static void startControl() {
         Thread.ofPlatform().name("compiler-priority").daemon().start(() -> {
             try {
                 Optional<Path> taskDirectory = findThread(THREAD_NAME_PREFIX);
                 if (taskDirectory.isPresent()) {
-                    lowerAfterCpuTime(taskDirectory.get(), WARM_UP_CPU_TIME);
+                    controlThread(taskDirectory.get());
                 }
             } catch (IOException | InterruptedException e) {
                 LOG.debug("the compiler keeps its priority", e);
@@ -46,13 +63,46 @@ final class CompilerPriority {
         }
     }
 
-    /** Blocks until the thread has run for {@code cpuTime}, and then lowers its priority. */
-    static void lowerAfterCpuTime(Path taskDirectory, Duration cpuTime) throws IOException, InterruptedException {
-        while (readCpuTime(taskDirectory).compareTo(cpuTime) < 0) {
-            Thread.sleep(cpuTime.dividedBy(4));
-        }
+    /** Returns whether the thread should have the low priority from now on. */
+    boolean recordSample(Sample sample) {
+        long busyNanos = sample.runNanos - lastSample.runNanos + sample.waitNanos - lastSample.waitNanos;
+        double busyShare = (double) busyNanos / (sample.timeNanos - lastSample.timeNanos);
+        lastSample = sample;
+        backlogSampleCount = busyShare >= BACKLOG_SHARE ? backlogSampleCount + 1 : 0;
+        isLow = isLow
+                ? backlogSampleCount < BACKLOG_SAMPLE_COUNT
+                : busyShare < IDLE_SHARE && sample.runNanos >= WARM_UP_CPU_TIME.toNanos();
+        return isLow;
+    }
+
+    /** Raising a priority needs root or an {@code RLIMIT_NICE} of 20, which the systemd units set. Otherwise it has no effect. */
+    static void setNiceValue(Path taskDirectory, int niceValue) {
         int threadId = Integer.parseInt(taskDirectory.getFileName().toString());
-        new CFunction("setpriority").call(PRIO_PROCESS, threadId, NICE_VALUE, 0, 0);
+        new CFunction("setpriority").call(PRIO_PROCESS, threadId, niceValue, 0, 0);
+    }
+
+    static Sample readSample(Path taskDirectory) throws IOException {
+        String[] fields = Files.readString(taskDirectory.resolve("schedstat")).split(" ", -1);
+        return new Sample(System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+
+    /** The nice value is field 19 of {@code stat}, whose field 2 is the name in parentheses. */
+    static int readNiceValue(Path taskDirectory) throws IOException {
+        String statistics = Files.readString(taskDirectory.resolve("stat"));
+        return Integer.parseInt(
+                statistics.substring(statistics.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    }
+
+    private static void controlThread(Path taskDirectory) throws IOException, InterruptedException {
+        int normalNiceValue = readNiceValue(taskDirectory);
+        var priority = new CompilerPriority(readSample(taskDirectory));
+        while (normalNiceValue < LOW_NICE_VALUE) {
+            Thread.sleep(SAMPLE_INTERVAL);
+            boolean wasLow = priority.isLow;
+            if (priority.recordSample(readSample(taskDirectory)) != wasLow) {
+                setNiceValue(taskDirectory, wasLow ? normalNiceValue : LOW_NICE_VALUE);
+            }
+        }
     }
 
     private static boolean hasName(Path taskDirectory, String namePrefix) {
@@ -62,10 +112,5 @@ final class CompilerPriority {
             // The thread has ended.
             return false;
         }
-    }
-
-    private static Duration readCpuTime(Path taskDirectory) throws IOException {
-        String statistics = Files.readString(taskDirectory.resolve("schedstat"));
-        return Duration.ofNanos(Long.parseLong(statistics.substring(0, statistics.indexOf(' '))));
     }
 }

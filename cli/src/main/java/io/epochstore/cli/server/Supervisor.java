@@ -59,7 +59,7 @@ final class Supervisor {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> LOG.error("uncaught exception in thread={}", thread.getName(), error));
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopServers, "shutdown"));
-        CompilerPriority.scheduleLowering();
+        CompilerPriority.startControl();
         startersByName.keySet().forEach(this::startServer);
         Optional.ofNullable(reloader).ifPresent(source -> HangupSignal.setHandler(() -> reloadServers(source)));
         // After a reload that has removed every server, the next one adds them again.

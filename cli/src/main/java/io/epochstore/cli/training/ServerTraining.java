@@ -108,17 +108,19 @@ public final class ServerTraining {
     /** Repeats a request that fails during an election, or is refused because a busy node has missed the probe. */
     private void runOperation(OperationType type, String nodeName) {
         String description = type + " of " + nodeName;
-        runUnderLoad(description, () -> admin.waitUntil(description, STEP_TIMEOUT, () -> {
-            try {
-                admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
-                return true;
-            } catch (AdminException e) {
-                if (e.isRefusal()) {
-                    return false;
-                }
-                throw e;
-            }
-        }));
+        runUnderLoad(
+                description,
+                () -> admin.waitUntil(description, STEP_TIMEOUT, () -> {
+                    try {
+                        admin.runOperation(type, List.of(nodeName), STEP_TIMEOUT);
+                        return true;
+                    } catch (AdminException e) {
+                        if (e.isRefusal()) {
+                            return false;
+                        }
+                        throw e;
+                    }
+                }));
     }
 
     /** Runs {@code step} beside one round of the load. On busy CPUs the round ends first, so it cannot starve the step. */

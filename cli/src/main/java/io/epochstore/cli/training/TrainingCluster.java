@@ -56,7 +56,16 @@ final class TrainingCluster implements AutoCloseable {
             "sun.reflect.*",
             "sun.util.locale.*");
 
-    private static final String RECORDING_OPTIONS = "-XX:AOTMode=record -XX:CompileCommand=quiet "
+    /**
+     * A method that the whole training calls under 1,000 times costs less to interpret than to compile at every start. The optimizing
+     * compiler has its default thresholds, since only the methods that reach it leave their profiles in the cache.
+     */
+    private static final String RECORDING_OPTIONS = """
+            -XX:AOTMode=record -XX:CompileCommand=quiet
+            -XX:Tier0InvokeNotifyFreqLog=9 -XX:Tier3InvocationThreshold=1000 -XX:Tier3MinInvocationThreshold=500 -XX:Tier3CompileThreshold=5000
+            -XX:Tier2InvokeNotifyFreqLog=11 -XX:Tier2BackedgeNotifyFreqLog=14 -XX:Tier4InvocationThreshold=5000
+            -XX:Tier4MinInvocationThreshold=600 -XX:Tier4CompileThreshold=15000 -XX:Tier4BackEdgeThreshold=40000
+            """
             + START_ONLY_CLASSES.stream()
                     .map("-XX:CompileCommand=exclude,%s::*"::formatted)
                     .collect(Collectors.joining(" "));
@@ -125,7 +134,10 @@ final class TrainingCluster implements AutoCloseable {
         cluster.listRunningNames().stream()
                 .filter(name -> !outputFilesByName.containsKey(name))
                 .forEach(cluster::killProcess);
-        Polling.waitUntil("the recording servers to exit", STEP_TIMEOUT, () -> cluster.listRunningNames().isEmpty());
+        Polling.waitUntil(
+                "the recording servers to exit",
+                STEP_TIMEOUT,
+                () -> cluster.listRunningNames().isEmpty());
         for (Map.Entry<String, Path> output : outputFilesByName.entrySet()) {
             Files.move(getRecordingFile(output.getKey()), output.getValue());
         }

@@ -82,7 +82,8 @@ final class TrainingLoad implements AutoCloseable {
         phase = workload.phases().getFirst();
         generator = new Generator(access, shape.protocol(), Share.WHOLE, 1, shape.clientCount());
         loop = generator.getInstances().getFirst().loop();
-        LoadContext context = LoadContext.create(workload, SHAPES.indexOf(shape), generator.getInstances(), Share.WHOLE);
+        LoadContext context =
+                LoadContext.create(workload, SHAPES.indexOf(shape), generator.getInstances(), Share.WHOLE);
         new BlobSet(context).writePreload();
         runner = new OperationRunner(context, 0, clock, new LoadRecorder(0, 1, new ProblemLog()));
     }
