@@ -9,3 +9,5 @@ By reading, each step fails after a timeout of 3 minutes, and the training's thr
 
 **Later.** On 32 CPUs at a load average of 50 to 80, one run had not ended after 7 minutes and 2,000 CPU seconds, against 60 s and 285 on a quiet machine. Its open loop offers 3,300 operations a second for each CPU
 that it may use, also if other work has them. The tests therefore use [a training without that load](../test-runner.md).
+
+**Fix.** The training now has [a fixed number of operations](../cold-start.md#the-training), few of them in progress at a time.
