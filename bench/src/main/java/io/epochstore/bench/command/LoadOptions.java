@@ -15,9 +15,9 @@ public final class LoadOptions {
 
     @Option(
             names = "--protocol",
-            paramLabel = "native|forwarding|http|http-replica|grpc|grpc-stream",
+            paramLabel = "native|forwarding|verifying|http|http-replica|grpc|grpc-stream",
             description =
-                    "The Java client, the same with write forwarding, the HTTP API at any node or at a replica, or gRPC with or without batches (default: native).")
+                    "The Java client, the same with write forwarding or with verified existence checks, the HTTP API at any node or at a replica, or gRPC with or without batches (default: native).")
     private String protocol = "native";
 
     @Option(
@@ -57,7 +57,7 @@ public final class LoadOptions {
                 .filter(candidate -> candidate.getKey().equalsIgnoreCase(protocol))
                 .findFirst()
                 .orElseThrow(() -> new BenchException(
-                        "--protocol is '%s', expected native, forwarding, http, http-replica, grpc or grpc-stream",
+                        "--protocol is '%s', expected native, forwarding, verifying, http, http-replica, grpc or grpc-stream",
                         protocol));
     }
 

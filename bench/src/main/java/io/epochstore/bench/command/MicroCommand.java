@@ -5,6 +5,7 @@ import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.load.BlobSet;
 import io.epochstore.bench.load.LoadContext;
 import io.epochstore.bench.load.Share;
+import io.epochstore.bench.micro.MaintenanceBenchmark;
 import io.epochstore.bench.micro.Measurement;
 import io.epochstore.bench.micro.MicroMode;
 import io.epochstore.bench.micro.MovementBenchmark;
@@ -48,7 +49,7 @@ public final class MicroCommand extends SupervisedCommand {
             paramLabel = "MODE",
             showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
             description =
-                    "put, get, mix (1 PUT : 8 GETs), exists, stream, drain or repair. They share one cluster, and stream runs last.")
+                    "put, get, mix (1 PUT : 8 GETs), exists, stream, drain, repair or maintenance. They share one cluster, and stream runs last.")
     private List<String> modeNames = new ArrayList<>();
 
     @Option(names = "--size", description = "The size of each blob.")
@@ -134,8 +135,9 @@ public final class MicroCommand extends SupervisedCommand {
                 new BlobSet(context).writePreload();
                 ServerMonitor monitor = temporaryCluster.getMonitor();
                 MovementBenchmark movement = new MovementBenchmark(cluster, generator, context, monitor);
+                var maintenance = new MaintenanceBenchmark(cluster, monitor);
                 for (MicroMode mode : modes) {
-                    runMode(mode, context, monitor, movement, supervisor);
+                    runMode(mode, context, monitor, movement, maintenance, supervisor);
                 }
                 ProblemLog problems = new ProblemLog();
                 long lostCount = new BlobSet(context).countLostBlobs(problems);
@@ -153,8 +155,9 @@ public final class MicroCommand extends SupervisedCommand {
             LoadContext context,
             ServerMonitor monitor,
             MovementBenchmark movement,
+            MaintenanceBenchmark maintenance,
             Supervisor supervisor)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         long maxPutCount = Math.max(
                 1,
                 LoadOptions.parseSize("--max-write", maxWrite)
@@ -179,6 +182,7 @@ public final class MicroCommand extends SupervisedCommand {
                     StreamBenchmark.measureStream(context, monitor, LoadOptions.parseSize("--stream-size", streamSize))
                             .forEach(measurement -> printMeasurement(measurement, supervisor));
                 case DRAIN, REPAIR -> printMeasurement(movement.measureMovement(mode), supervisor);
+                case MAINTENANCE -> printMeasurement(maintenance.measureMaintenance(), supervisor);
             }
         }
     }

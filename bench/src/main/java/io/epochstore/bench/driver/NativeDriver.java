@@ -27,8 +27,15 @@ import java.util.function.IntToLongFunction;
 public final class NativeDriver implements BlobDriver {
     private final EventLoop loop;
     private ProtocolClient client;
+    private final Evidence evidence;
 
     public NativeDriver(EventLoop loop, Transport transport, ClientConfig config) {
+        this(loop, transport, config, Evidence.INDEX);
+    }
+
+    /** Creates a driver whose existence checks ask for {@code evidence}. */
+    public NativeDriver(EventLoop loop, Transport transport, ClientConfig config, Evidence evidence) {
+        this.evidence = evidence;
         this.loop = loop;
         this.client = new ProtocolClient(loop, transport, config, _ -> false);
     }
@@ -68,7 +75,7 @@ public final class NativeDriver implements BlobDriver {
     public void findMissing(List<Digest> digests, IntToLongFunction sizeByIndex, Consumer<Reply> handler) {
         client.findMissing(
                 digests,
-                Evidence.INDEX,
+                evidence,
                 result -> handler.accept(
                         switch (result) {
                             case ExistenceResult.Checked checked ->

@@ -15,7 +15,9 @@ public enum MicroMode {
     /** The drain of one node, on an idle cluster. */
     DRAIN,
     /** The repair of one killed node's data, on an idle cluster. */
-    REPAIR;
+    REPAIR,
+    /** The verification before one node is safe to stop, on an idle cluster. */
+    MAINTENANCE;
 
     public String getKey() {
         return name().toLowerCase(Locale.ROOT);

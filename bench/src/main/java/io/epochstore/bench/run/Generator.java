@@ -12,6 +12,7 @@ import io.epochstore.bench.load.ClientInstance;
 import io.epochstore.bench.load.ClosedLoop;
 import io.epochstore.bench.load.Share;
 import io.epochstore.client.ClientConfig;
+import io.epochstore.client.Evidence;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
@@ -124,12 +125,13 @@ public final class Generator implements AutoCloseable {
             transports.add(clientAccess.createTransport(loop, localAddress));
             drivers.add(
                     switch (protocol) {
-                        case NATIVE, FORWARDING ->
+                        case NATIVE, FORWARDING, VERIFYING ->
                             new NativeDriver(
                                     loop,
                                     transports.getLast(),
                                     new ClientConfig(access.seeds())
-                                            .withWriteForwarding(protocol == Protocol.FORWARDING));
+                                            .withWriteForwarding(protocol == Protocol.FORWARDING),
+                                    protocol == Protocol.VERIFYING ? Evidence.CONTENT : Evidence.INDEX);
                         case HTTP, HTTP_REPLICA -> createHttpDriver(loop, clientAccess, index);
                         case GRPC, GRPC_STREAM -> createGrpcDriver(loop, index);
                     });

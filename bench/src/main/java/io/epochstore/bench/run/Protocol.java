@@ -7,6 +7,8 @@ public enum Protocol {
     NATIVE,
     /** The Java client with write forwarding. */
     FORWARDING,
+    /** The Java client, whose existence checks verify the copies, as they do by default. */
+    VERIFYING,
     HTTP,
     /** HTTP, with each blob's first attempt at one of its replicas, as after a redirect or a direct Git LFS batch. */
     HTTP_REPLICA,
@@ -16,7 +18,7 @@ public enum Protocol {
     GRPC_STREAM;
 
     public boolean usesGateway() {
-        return this != NATIVE && this != FORWARDING;
+        return this != NATIVE && this != FORWARDING && this != VERIFYING;
     }
 
     public String getKey() {
